@@ -173,7 +173,8 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 	}
 	maps.DeleteFunc(lacking, func(b wire.LostBatch, seats []uint8) bool {
 		group, _ := s.n.Position(seats[0])
-		return b.Slot < from || b.Slot > through || len(seats)+len(s.gone) < wire.QuorumOf(s.n.FirstSize(group))
+		holders := s.n.FirstSize(group) - len(seats) - len(s.gone)
+		return b.Slot < from || b.Slot > through || holders >= s.n.FirstThresholds(group).Shards()
 	})
 	return lacking, through, nil
 }

@@ -164,7 +164,7 @@ func judgeForfeit(ctx context.Context, w audit.Witnesses, n *wire.Network, newes
 	if silent := found.Silent; len(silent) > 0 {
 		answers := func(id wire.NodeID) bool { return !slices.Contains(silent, n.Name(id)) }
 		for _, group := range n.GroupsInUse() {
-			if g := n.Group(group); g.Size()-len(slices.DeleteFunc(slices.Clone(g.Nodes), answers)) <= g.Faults() {
+			if g := n.Group(group); g.Size()-len(slices.DeleteFunc(slices.Clone(g.Nodes), answers)) < g.Shards() {
 				return nil, fmt.Errorf("%w: there is no answer at the own ports of %s", audit.ErrUnsure, someOf(silent))
 			}
 		}

@@ -131,10 +131,10 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 			}
 			v.Warn("Only %d of the %d %s are known to hold all their shards, and a new batch needs %d. "+
 				"The oldest batches lie on the first %d alone: %d of those are known to hold them, and they need %d.%s",
-				members.Size()-lacking, members.Size(), which, members.Faults()+1, first, least, first-wire.QuorumOf(first)+1, advice)
+				members.Size()-lacking, members.Size(), which, members.Shards(), first, least, n.FirstThresholds(group).Shards(), advice)
 		} else if told && lacking > 0 {
 			v.Warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
-				members.Size()-lacking, members.Size(), which, members.Faults()+1)
+				members.Size()-lacking, members.Size(), which, members.Shards())
 		} else if asked && !told {
 			v.Warn("None of the %s can tell how many hold every batch, since none has the newest slots.", which)
 		}

@@ -132,7 +132,7 @@ func (v *surveyView) checkLoss(plan *recovery.Plan) {
 		v.warn("If a later disk, backup or archive exists of %s, start that node from it first. One is enough to lose less.",
 			strings.Join(seatNames(n, others), " or "))
 	}
-	if len(v.silent(sequencers.Nodes)) > sequencers.Faults() {
+	if len(v.silent(sequencers.Nodes)) > sequencers.Absent {
 		v.warn("Make sure that the sequencers that do not answer have stopped, and are not just cut off from this machine.")
 	}
 }

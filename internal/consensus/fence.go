@@ -55,7 +55,7 @@ func (e *Engine) passesFence(blankPeers int, now time.Time) bool {
 		if slices.Contains(n.GroupsInUse(), number) && countSeats(group, e.fence.answered.Has)-ahead < group.Quorum {
 			agree = false
 		}
-		contradict = contradict || ahead > group.Faults()
+		contradict = contradict || ahead > group.Liars
 	}
 	allBlank := e.blank() && blankPeers == e.committee.Size()-1
 	unfounded := e.unbegun() && (allBlank || n.Epoch() > 0)

@@ -175,7 +175,7 @@ func (e *Engine) tryFallback(now time.Time) {
 	if missing := counts[unanswered]; missing > 0 {
 		// Even if the answers so far would do, the others get a moment, and the slots that are known to be final are
 		// fetched first: any of those may show the disk to be old.
-		if !e.join.trusted || missing > e.committee.Faults() || e.floor > e.Final().View ||
+		if !e.join.trusted || missing > e.committee.Absent || e.floor > e.Final().View ||
 			!e.reached(now, e.join.started.Add(e.Timeout())) {
 			return
 		}
@@ -187,7 +187,7 @@ func (e *Engine) tryFallback(now time.Time) {
 		return
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]
-	if joining > e.committee.Faults() || e.reached(now, e.join.progressed.Add(e.stall())) {
+	if joining > e.committee.Absent || e.reached(now, e.join.progressed.Add(e.stall())) {
 		if e.join.unread {
 			e.cfg.Stop(errUnread)
 			return

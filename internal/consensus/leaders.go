@@ -51,7 +51,7 @@ type standing struct {
 
 func newLeaders(c *wire.Committee) leaders {
 	return leaders{
-		members: make([]standing, c.Size()), faults: c.Faults(),
+		members: make([]standing, c.Size()), faults: c.Absent,
 		lengths: slices.Repeat([]time.Duration{firstGuess}, measuredOver), median: firstGuess,
 	}
 }

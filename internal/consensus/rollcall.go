@@ -52,7 +52,7 @@ func (e *Engine) passesRollCall(signing, unanswered int, now time.Time) bool {
 		}
 		return false
 	}
-	if signing > e.committee.Size()-e.committee.Quorum { // every quorum has one of those, which has forgotten nothing
+	if signing > e.committee.Absent { // every quorum has one of those, which has forgotten nothing
 		return true
 	}
 	if r.began.IsZero() {

@@ -87,7 +87,7 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder) {
 		return float64(folder.Network.Group(group).Size())
 	})
 	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
-		return float64(folder.Network.Group(group).Faults() + 1)
+		return float64(folder.Network.Group(group).Shards())
 	})
 }
 

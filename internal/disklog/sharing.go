@@ -55,13 +55,13 @@ func (a *Archiver) sharing() *sharing {
 	if cfg.Archiving.PartOf == nil || cfg.Self.Role == wire.RoleExecutor {
 		return nil
 	}
-	members, size := cfg.Network.Sequencers().Nodes, cfg.Network.Sequencers().Size()
+	members, limit := cfg.Network.Sequencers().Nodes, cfg.Network.Sequencers().Absent
 	if cfg.Self.Role == wire.RoleStorage {
 		group, _ := cfg.Network.Position(cfg.Self.Index)
-		members, size = cfg.Network.Group(group).Nodes, cfg.Network.FirstSize(group) // the oldest batches bear the least
+		members, limit = cfg.Network.Group(group).Nodes, cfg.Network.FirstThresholds(group).Absent // the oldest batches bear the least
 	}
 	others := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return id == cfg.Self })
-	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(size-wire.QuorumOf(size), 1), cfg.Archiving.AcceptSharedLoss}
+	return &sharing{&a.marking, cfg.Archiving.PartOf, cfg.Self, others, max(limit, 1), cfg.Archiving.AcceptSharedLoss}
 }
 
 // review marks the node as a user, and as a dependant if it is one, and then counts the others' marks. The room for

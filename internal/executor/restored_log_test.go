@@ -296,8 +296,8 @@ func TestExecutorsGoOnWhenTheSequencersRestartWithTheirLog(t *testing.T) {
 			}
 			sequencers := w.Network.Sequencers()
 			if w.log.cutUntil(w.log.head() + 2); c.liars {
-				w.announceStarts(sequencers.Faults())
-				w.announceStarts(sequencers.Faults())
+				w.announceStarts(sequencers.Liars)
+				w.announceStarts(sequencers.Liars)
 			} else {
 				w.announceStarts(sequencers.Size())
 			}

@@ -27,19 +27,17 @@ type Guard interface {
 	Check() (bool, error)
 }
 
-// Need is how many others of a committee of some size must be fit.
-type Need func(size int) int
+// Need is how many others of a committee must be fit.
+type Need func(wire.Thresholds) int
 
 // Quorum leaves a committee that works without the seat.
-func Quorum(size int) int { return min(wire.QuorumOf(size), size-1) }
+func Quorum(t wire.Thresholds) int { return min(t.Quorum, t.Quorum+t.Absent-1) }
 
 // Rebuild leaves storage the shards that rebuild a batch, if every answer is true.
-func Rebuild(size int) int { return faults(size) + 1 }
+func Rebuild(t wire.Thresholds) int { return t.Shards() }
 
-// SureRebuild leaves storage those shards though f answers are false.
-func SureRebuild(size int) int { return Rebuild(size) + faults(size) }
-
-func faults(size int) int { return size - wire.QuorumOf(size) }
+// SureRebuild leaves storage those shards though every liar's answer is false.
+func SureRebuild(t wire.Thresholds) int { return t.Shards() + t.Liars }
 
 // Replaces reports whether a change takes a sequencer's or a storage node's seat from its key, and so gives up that node's data.
 func Replaces(n *wire.Network, seat *wire.SeatChange) bool {
@@ -99,12 +97,16 @@ func (p *Poll) Check(need Need) (bool, error) {
 	}
 	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
 	for size := max(firstSize, int(index)+1); size <= max(committee.Size(), int(index)+1); size++ {
+		needed := need(committee.Thresholds)
+		if p.seat.Role == wire.RoleStorage {
+			needed = need(n.GroupThresholds(size))
+		}
 		switch others := p.others(size, index); {
-		case others >= need(size):
+		case others >= needed:
 		case p.late():
 			return false, fmt.Errorf(
 				"%w: %d others of the first %d %s seats must be up and have caught up, and %d are (not: %s)",
-				wire.ErrQuorum, need(size), size, p.seat.Role, others, strings.Join(unfit, ", "))
+				wire.ErrQuorum, needed, size, p.seat.Role, others, strings.Join(unfit, ", "))
 		default:
 			return false, nil
 		}

@@ -49,12 +49,12 @@ func (m *GroupPoll) Check() (ready bool, _ error) {
 				down = append(down, n.Name(id))
 			}
 		}
-		if len(unfit) <= committee.Faults() {
+		if len(unfit) <= committee.Absent {
 			continue
 		}
 		if ready = false; m.cfg.Now().Sub(m.began) >= Patience {
 			need, lacking := "be up and have caught up", down
-			if len(down) <= committee.Faults() {
+			if len(down) <= committee.Absent {
 				need, lacking = "be in touch with a quorum of it", unfit
 			}
 			return false, fmt.Errorf("%w: %d nodes of storage group %d must %s, and %d are (not: %s)",

@@ -21,7 +21,7 @@ func (f *Follower) DoubtRestarts(node wire.NodeID) {
 	if node.Role != wire.RoleSequencer {
 		return
 	}
-	if f.restarted.Add(node.Index); f.restarted.Count() > f.cfg.Network.Sequencers().Faults() {
+	if f.restarted.Add(node.Index); f.restarted.Count() > f.cfg.Network.Sequencers().Liars {
 		f.restarted = wire.MemberSet{}
 		if f.Require(f.mark); f.doubted {
 			f.Wake(f.head + 1) // the marked block may be in archives that are down

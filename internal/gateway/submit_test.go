@@ -87,7 +87,7 @@ func TestForgedCopyNeitherJoinsNorBlocksTheTrueOne(t *testing.T) {
 func TestFullDisksGiveAClearRefusal(t *testing.T) {
 	w := newWorld(t)
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
-		if r, ok := m.(*wire.Receipt); ok && int(from.ID.Index) <= w.Network.Storage().Faults() {
+		if r, ok := m.(*wire.Receipt); ok && int(from.ID.Index) <= w.Network.Storage().Absent {
 			return &wire.StoreRefused{Root: r.Root, Cause: wire.StorageDiskFull}
 		}
 		return m

@@ -180,7 +180,7 @@ func storageNeeds(n *wire.Network, group uint8) (needed int, otherwise string) {
 	case slices.Contains(n.GroupsInUse(), group):
 		return c.Quorum, "that group's gateways can save nothing"
 	case n.EverUsed(group):
-		return c.Faults() + 1, "that group's batches cannot be read"
+		return c.Shards(), "that group's batches cannot be read"
 	}
 	return 0, ""
 }

@@ -108,7 +108,7 @@ func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
 			ready++
 		}
 		if size >= n.FirstSize(group) {
-			spare = min(spare, ready-(size-wire.QuorumOf(size)+1))
+			spare = min(spare, ready-n.GroupThresholds(size).Shards())
 		}
 	}
 	return spare

@@ -55,7 +55,7 @@ func (s *Survey) Gaps() (gaps []Gap) {
 	end := s.End
 	for group := uint8(0); end != nil && group < end.Network.GroupCount(); group++ {
 		c := end.Network.Group(group)
-		last := s.nthBest(end, c, c.Faults()+1)
+		last := s.nthBest(end, c, c.Shards())
 		lacking := last.Owed > 0 && last.Complete < end.Final.Header.Slot
 		if end.Network.EverUsed(group) && (lacking || end.behind(last.Complete)) {
 			gaps = append(gaps, Gap{group, last.Complete, lacking})
@@ -77,7 +77,7 @@ func (s *Survey) isLost(coding wire.Coding, lacks func(seat uint8) bool) bool {
 
 func (s *Survey) codingOf(g Gap) wire.Coding {
 	group := s.End.Network.Group(g.Group)
-	return wire.Coding{Needed: uint8(group.Faults() + 1), Shards: uint8(group.Size()), Group: g.Group}
+	return wire.Coding{Needed: uint8(group.Shards()), Shards: uint8(group.Size()), Group: g.Group}
 }
 
 // silentMayClose reports whether the nodes that do not answer may have the shards that a gap's first batch lacks.

@@ -27,7 +27,7 @@ func (s *Survey) Pause(nodes Nodes, order *wire.Pause) error {
 		}
 		return noAnswer
 	})
-	if c := s.Network.Sequencers(); err == nil && len(asked)-len(refusals) <= c.Size()-c.Quorum {
+	if c := s.Network.Sequencers(); err == nil && len(asked)-len(refusals) <= c.Absent {
 		err = fmt.Errorf("too few sequencers have paused:\n%w", errors.Join(refusals...))
 	}
 	return err
@@ -126,7 +126,7 @@ func (s *Survey) Begin(nodes Nodes, r *wire.Recovery, save func(*wire.Network)) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if (!r.Era.Unwitnessed && len(r.Renunciations) <= kept.Sequencers().Faults()) || len(objections) > kept.Sequencers().Faults() {
+	if (!r.Era.Unwitnessed && len(r.Renunciations) <= kept.Sequencers().Absent) || len(objections) > kept.Sequencers().Absent {
 		return nil, nil, fmt.Errorf("%w: too few sequencers agree to it:\n%w", ErrStale, errors.Join(objections...))
 	}
 	next = s.Network.Clone()

@@ -86,7 +86,7 @@ func (s *Survey) Plan(w Wishes) (*Plan, error) {
 	}
 	if !lossless {
 		sequencers := end.Network.Sequencers()
-		era.Unwitnessed = sequencers.Size()-len(s.silent(end.Network, sequencers.Nodes, new(wire.Era))) <= sequencers.Faults()
+		era.Unwitnessed = sequencers.Size()-len(s.silent(end.Network, sequencers.Nodes, new(wire.Era))) <= sequencers.Absent
 		if era.LostUntil, err = s.lostUntil(w.StoppedAt); err != nil {
 			return nil, err
 		}
@@ -151,7 +151,7 @@ func (s *Survey) Retired(p *Plan) (seats []wire.NodeID) {
 // beyondChanges reports whether a running log needs a recovery all the same.
 func (s *Survey) beyondChanges(n *wire.Network) bool {
 	for group := range n.GroupCount() {
-		if c := n.Group(group); len(s.silent(n, c.Nodes, new(wire.Era))) > c.Size()-c.Quorum && n.EverUsed(group) {
+		if c := n.Group(group); len(s.silent(n, c.Nodes, new(wire.Era))) > c.Absent && n.EverUsed(group) {
 			return true
 		}
 	}
@@ -169,8 +169,8 @@ func (s *Survey) Renounced() bool {
 	})
 }
 
-// lossless reports whether no block past an end can have been final. Each quorum of voters has one of any f + 1 sequencers.
-// They may be on old disks without knowing it, so other nodes that have read further outweigh them.
+// lossless reports whether no block past an end can have been final. Each quorum of voters has one of those that vouch, if they
+// are more than may be absent. They may be on old disks without knowing it, so other nodes that have read further outweigh them.
 func (s *Survey) lossless(end *End) bool {
 	n := end.Network
 	count := func(c *wire.Committee, counts func(*Survivor) bool) int {
@@ -178,7 +178,7 @@ func (s *Survey) lossless(end *End) bool {
 	}
 	ahead := func(v *Survivor) bool { return v.Slot > end.Last().Slot && v.Era == s.Network.Era() }
 	for group := range n.GroupCount() {
-		if c := n.Group(group); count(c, ahead) > c.Faults() {
+		if c := n.Group(group); count(c, ahead) > c.Liars {
 			return false
 		}
 	}
@@ -188,7 +188,7 @@ func (s *Survey) lossless(end *End) bool {
 		}
 	}
 	vouches := func(v *Survivor) bool { return v.Whole && v.Notarized <= end.View() }
-	return len(Undone(s.Network, end.Last().Slot)) == 0 && count(n.Sequencers(), vouches) > n.Sequencers().Faults()
+	return len(Undone(s.Network, end.Last().Slot)) == 0 && count(n.Sequencers(), vouches) > n.Sequencers().Absent
 }
 
 // Undone lists the known changes that blocks after a slot have admitted.
@@ -292,7 +292,7 @@ func (s *Survey) lostUntil(stoppedAt wire.Time) (wire.Time, error) {
 func (s *Survey) readByStorage() (latest wire.Time) {
 	for group := range s.End.Network.GroupCount() {
 		c := s.End.Network.Group(group)
-		latest = max(latest, s.nthBy(s.End, c, c.Faults()+1, func(l *wire.LogState) uint64 { return uint64(l.Time) }).Time)
+		latest = max(latest, s.nthBy(s.End, c, c.Liars+1, func(l *wire.LogState) uint64 { return uint64(l.Time) }).Time)
 	}
 	return latest
 }

@@ -297,7 +297,7 @@ func (s *Survey) Overran() (seats []wire.NodeID) {
 // inVain reports whether the present era has no slot, while an earlier one has surely gone on.
 func (s *Survey) inVain() bool {
 	sequencers := slices.DeleteFunc(s.Overran(), func(id wire.NodeID) bool { return id.Role != wire.RoleSequencer })
-	return len(sequencers) > s.Network.Sequencers().Faults() && s.FinalSlot() <= s.Network.EraBegan()
+	return len(sequencers) > s.Network.Sequencers().Liars && s.FinalSlot() <= s.Network.EraBegan()
 }
 
 // checkClocks wants Now confirmed by a sequencer, and by the admins' clock unless that is zero. An era waits until moments that

@@ -138,7 +138,7 @@ func (c *clearance) mayPropose(change *wire.Change) bool {
 
 func (c *clearance) mayVoteFor(block *wire.Block) bool {
 	for i := range block.Body.Changes {
-		if !c.has(&block.Body.Changes[i].Change, c.cfg.Network.Sequencers().Faults()+1, voterTrust) {
+		if !c.has(&block.Body.Changes[i].Change, c.cfg.Network.Sequencers().Liars+1, voterTrust) {
 			return false
 		}
 	}

@@ -170,7 +170,7 @@ func TestTheLogGoesOnAfterAQuorumBootedAhead(t *testing.T) {
 			c.requireSlewing(t)
 
 			// The others' floors run on through this outage.
-			down := c.sequencers[:c.Network.Sequencers().Faults()+1]
+			down := c.sequencers[:c.Network.Sequencers().Absent+1]
 			for _, n := range down {
 				n.Kill()
 			}

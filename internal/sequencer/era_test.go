@@ -37,7 +37,7 @@ func (c *cluster) plan(lossless bool, survivors []*sim.Node, gone ...*sim.Node) 
 		}
 	}
 	era := wire.Era{Kept: *best.Tip, Time: wire.TimeOf(c.Now()), Lossless: lossless}
-	if era.Unwitnessed = len(survivors) <= c.Network.Sequencers().Faults(); !lossless {
+	if era.Unwitnessed = len(survivors) <= c.Network.Sequencers().Absent; !lossless {
 		era.LostUntil = era.Time
 	}
 	for _, n := range gone {

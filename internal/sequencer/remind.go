@@ -26,7 +26,7 @@ func remind(cfg node.Config, head *ledger.State) {
 	}
 	for chain := range head.Owing(head.Slot - every) {
 		// One more sequencer does it than may fail.
-		if (int(chain)+int(cfg.Self.Index))%n.Sequencers().Size() <= n.Sequencers().Faults() {
+		if (int(chain)+int(cfg.Self.Index))%n.Sequencers().Size() <= n.Sequencers().Absent {
 			cfg.Send(&wire.Hurry{}, n.Executors(chain).Nodes...)
 		}
 	}

@@ -32,7 +32,7 @@ func TestOnlyAChainThatOwesAnOldReportIsHurried(t *testing.T) {
 	require.Len(t, hurriedAt, 1)
 	age := c.Network.Params.ReportAge
 	require.LessOrEqual(t, hurriedAt[mute][0], c.gateway.headers[0].Slot+age*2/3)
-	require.Len(t, senders, c.Network.Sequencers().Faults()+1)
+	require.Len(t, senders, c.Network.Sequencers().Absent+1)
 	require.InDelta(t, int(age/4), int(hurriedAt[mute][len(senders)]-hurriedAt[mute][0]), 2)
 }
 

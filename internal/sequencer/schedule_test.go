@@ -42,7 +42,7 @@ func runSchedule(t *testing.T, seed uint64, prepare ...func(*cluster)) uint64 {
 	c.gateway.sending = true
 	c.Conditions.Loss, c.Conditions.Duplicate, c.Conditions.Reorder = c.Rand.Float64()/8, 0.02, 0.05
 	if seed%2 == 1 {
-		for _, n := range c.sequencers[:c.Network.Sequencers().Faults()] {
+		for _, n := range c.sequencers[:c.Network.Sequencers().Absent] {
 			twin := c.Add(n.ID, sequencer.Start)
 			c.liars[n.ID], c.sequencers = true, append(c.sequencers, twin)
 			c.start(twin)

@@ -68,7 +68,7 @@ func TestStormsOnAnAgedLog(t *testing.T) {
 		}
 	})
 	for seed, left := uint64(1), seeds; left > 0; seed++ {
-		if r := newRun(seed, nil); r.drops.alone || r.Network.Sequencers().Faults() < 2 { // no disk is lost beside f liars
+		if r := newRun(seed, nil); r.drops.alone || r.Network.Sequencers().Liars < 2 { // no disk is lost beside f liars
 			continue
 		}
 		left--

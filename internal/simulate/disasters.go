@@ -127,7 +127,7 @@ func (d *disaster) loseSequencers() {
 		seats := shuffled(d.run, c.Nodes)
 		left := 1 + d.Rand.IntN(c.Quorum-1)
 		honest := len(slices.DeleteFunc(d.honest(wire.RoleSequencer), func(m *machine) bool { return !slices.Contains(seats[:left], m.ID) }))
-		if d.vouched = honest > c.Faults(); d.vouched || (honest > 0 && left <= c.Faults()) {
+		if d.vouched = honest > c.Absent; d.vouched || (honest > 0 && left <= c.Absent) {
 			d.hideFinalizations(seats[:left])
 			d.lose(seats[left:])
 			return
@@ -153,7 +153,7 @@ func (d *disaster) loseStorage() {
 	if !d.awaitMoment() {
 		return
 	}
-	d.lose(d.storageSeats()[:d.registry.Group(0).Faults()+1])
+	d.lose(d.storageSeats()[:d.registry.Group(0).Absent+1])
 	if d.vouched = true; d.Chance(0.5) {
 		d.strike("power cut", d.machines, (*machine).Crash, d.start)()
 	}

@@ -16,7 +16,7 @@ func (r *run) changeGroups(time.Duration) func() {
 	return r.keepChanging(func() {
 		change, count := new(wire.GroupChange), r.registry.GroupCount()
 		if count == 1 || (count < maxGroups && r.Chance(0.2)) {
-			for range 3*r.registry.Group(0).Faults() + 1 + r.Rand.IntN(2) {
+			for range 3*r.registry.Group(0).Liars + 1 + r.Rand.IntN(2) {
 				key := r.newKey().Public()
 				change.Add = append(change.Add, wire.Member{Key: key, Address: fmt.Sprintf("host-%x:1", key[:4])})
 			}

@@ -68,8 +68,8 @@ func (r *run) castLiars() {
 }
 
 func (r *run) castAmong(c *wire.Committee, characters []character, chance float64) {
-	if c.Faults() > 0 && r.Chance(chance) {
-		for _, seat := range some(r, shuffled(r, c.Nodes)[:c.Faults()]) {
+	if c.Liars > 0 && r.Chance(chance) {
+		for _, seat := range some(r, shuffled(r, c.Nodes)[:c.Liars]) {
 			if !r.isShared(r.Network.Member(seat).Key) {
 				r.cast(pick(r, characters...), seat)
 			}

@@ -48,7 +48,7 @@ func (d *disaster) loseBatches() {
 	}})
 	d.awaitMoment()
 	group := d.registry.Group(0)
-	d.lose(d.storageSeats()[:group.Faults()+1+d.Rand.IntN(group.Quorum)])
+	d.lose(d.storageSeats()[:group.Absent+1+d.Rand.IntN(group.Quorum)])
 	d.vouched, d.harmsStorage = true, true
 	d.runTo(d.calmAt)
 	reconnect()

@@ -129,7 +129,7 @@ func (r *run) faulty(m *machine) bool {
 // loseDisk does harm to a disk, unless its committee could not bear that.
 func (r *run) loseDisk(m *machine, harm func()) bool {
 	if m.ID.Role == wire.RoleSequencer || m.ID.Role == wire.RoleStorage {
-		bearable, others := r.Network.Sequencers().Faults(), map[wire.NodeID]bool{}
+		bearable, others := r.Network.Sequencers().Liars, map[wire.NodeID]bool{}
 		if m.ID.Role == wire.RoleStorage {
 			bearable = r.bearableStorageLosses(r.groupOf(m.ID))
 		}

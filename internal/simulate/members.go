@@ -72,7 +72,7 @@ func (r *run) changeLineup(c wire.Change) {
 func (r *run) storageMayGrow() bool {
 	next := wire.NodeID{Role: wire.RoleStorage, Index: uint8(r.registry.Storage().Size())}
 	faulty := r.where(func(m *machine) bool { return r.fellows(m.ID, next) && r.faulty(m) })
-	return len(faulty) <= (r.registry.FirstSize(r.groupOf(next))-1)/3
+	return len(faulty) <= r.registry.FirstThresholds(r.groupOf(next)).Liars
 }
 
 func (r *run) groupOf(id wire.NodeID) (group uint8) {
@@ -91,7 +91,7 @@ func (r *run) fellows(a, b wire.NodeID) bool {
 func (r *run) bearableStorageLosses(group uint8) int {
 	bearable := wire.MaxMembers
 	for size := r.registry.FirstSize(group); size <= r.registry.Group(group).Size(); size++ {
-		bearable = min(bearable, 2*wire.QuorumOf(size)-size-1)
+		bearable = min(bearable, 2*r.registry.GroupThresholds(size).Quorum-size-1)
 	}
 	return bearable
 }

@@ -27,7 +27,7 @@ func hasSharedLiar(seed uint64) bool { return seed >= firstSharedLiar && seed <=
 
 // castSharedLiar reports whether it has taken a seat of each chain.
 func (r *run) castSharedLiar() bool {
-	if !hasSharedLiar(r.result.Seed) || len(r.shared) == 0 || r.Network.Executors(1).Faults() == 0 {
+	if !hasSharedLiar(r.result.Seed) || len(r.shared) == 0 || r.Network.Executors(1).Liars == 0 {
 		return false
 	}
 	r.saw("lie/a shared executor")

@@ -108,7 +108,7 @@ func TestWorkResumesAfterStorageLackedItsQuorumAndAllRestarted(t *testing.T) {
 	r.addNodes()
 	r.scheduleTraffic()
 	r.Run(time.Second)
-	for _, m := range r.honest(wire.RoleStorage)[:r.Network.Storage().Faults()+1] {
+	for _, m := range r.honest(wire.RoleStorage)[:r.Network.Storage().Absent+1] {
 		m.Crash()
 	}
 	before := r.witness.head

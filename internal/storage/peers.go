@@ -57,7 +57,7 @@ func (n *Node) accounted() bool {
 // quorum are among them, and as many liars.
 func (n *Node) enoughPeers() int {
 	group := n.cfg.Network.Group(n.group)
-	return min(group.Quorum-1, 2*(group.Size()-group.Quorum)+1)
+	return min(group.Quorum-1, group.Absent+group.Liars+1)
 }
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }
@@ -197,7 +197,7 @@ func (n *Node) hearHoldings(from wire.NodeID, m *wire.Holdings) {
 type redundancy struct {
 	least    int  // shards that each has on live nodes
 	lacking  int  // nodes that are not known to hold all theirs
-	critical bool // some batch may not outlast f more lost disks
+	critical bool // some batch may not outlast the loss of as many more disks as may be absent
 }
 
 // redundancy is not known to a node that is not current, since it cannot tell which batches there are.
@@ -212,7 +212,8 @@ func (n *Node) redundancy() (r redundancy, known bool) {
 			r.lacking++
 		}
 		if size := i + 1; size >= first {
-			r.critical = r.critical || size-r.lacking < 2*(size-wire.QuorumOf(size))+1
+			t := n.cfg.Network.GroupThresholds(size)
+			r.critical = r.critical || size-r.lacking < t.Shards()+t.Absent
 			if size == first {
 				r.least = size - r.lacking
 			}

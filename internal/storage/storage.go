@@ -102,7 +102,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		cfg: cfg, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
-	n.enoughShards = cfg.Network.FirstSize(n.group) - wire.QuorumOf(cfg.Network.FirstSize(n.group)) + 1
+	n.enoughShards = cfg.Network.FirstThresholds(n.group).Shards()
 	n.intake, n.repairs.gained, n.repairs.paid = newIntake(), cfg.Now(), cfg.Now()
 	n.server.queued = map[wire.NodeID]int{}
 	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}

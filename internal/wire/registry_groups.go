@@ -59,7 +59,7 @@ func (g *grouping) form(storage *Committee, count int) {
 	for seat, p := range g.positions {
 		c := g.groups[p.group]
 		c.Nodes, c.Members = append(c.Nodes, storage.Nodes[seat]), append(c.Members, storage.Members[seat])
-		c.keys, c.Quorum = append(c.keys, storage.keys[seat]), QuorumOf(c.Size())
+		c.keys, c.Thresholds = append(c.keys, storage.keys[seat]), UsualThresholds(c.Size())
 	}
 }
 
@@ -125,8 +125,8 @@ func (r *roster) checkGroups(c *GroupChange) error {
 
 func (r *roster) checkNewGroup(members []Member) error {
 	l := r.lineup
-	weakest := slices.MinFunc(l.groups, func(a, b *Committee) int { return a.Faults() - b.Faults() })
-	if least := 3*weakest.Faults() + 1; len(members) < least {
+	weakest := slices.MinFunc(l.groups, func(a, b *Committee) int { return a.Liars - b.Liars })
+	if least := 3*weakest.Liars + 1; len(members) < least {
 		return fmt.Errorf("a new storage group needs %d nodes or more, to bear as many faults as the others", least)
 	} else if len(l.positions)+len(members) > MaxMembers {
 		return fmt.Errorf("a network has at most %d storage nodes", MaxMembers)
@@ -185,13 +185,13 @@ func (n *Network) SeatAdded(seat uint8) Slot {
 	return l.admitted
 }
 
-// CodingFor is how a gateway's new sections are coded: any f+1 of its group's n shards rebuild one. An ordered
+// CodingFor is how a gateway's new sections are coded: each member of its group gets a shard. An ordered
 // section keeps the coding in its batch's header.
 func (n *Network) CodingFor(gateway uint8) Coding {
 	l := n.lineup()
 	group := l.inUse[int(gateway)%len(l.inUse)]
 	members := l.groups[group]
-	return Coding{Needed: uint8(members.Faults() + 1), Shards: uint8(members.Size()), Group: group}
+	return Coding{Needed: uint8(members.Shards()), Shards: uint8(members.Size()), Group: group}
 }
 
 // Code implements codec.Value.

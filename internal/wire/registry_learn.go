@@ -208,7 +208,7 @@ func (n *Network) learnEra(a Amendment, before []Amendment, as learner) error {
 	}
 	if !era.Unwitnessed && !a.Consent.Witnessed(n) {
 		return fmt.Errorf("%w: the recovery needs %d of the sequencers, and has %d",
-			ErrApproval, n.Sequencers().Faults()+1, len(a.Consent.Renunciations))
+			ErrApproval, n.Sequencers().Absent+1, len(a.Consent.Renunciations))
 	}
 	next := n.roster.Load().amended([]Amendment{a})
 	next.proof = &FinalHeader{Header: *era.Kept.Last()}

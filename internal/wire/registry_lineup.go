@@ -210,7 +210,7 @@ func (r *roster) checkSeat(s *SeatChange) error {
 		p := r.lineup.position(s.Index)
 		size = max(r.lineup.groups[p.group].Size(), int(p.index)+1)
 	}
-	if s.Role != RoleGateway && size-1 < QuorumOf(size) {
+	if s.Role != RoleGateway && UsualThresholds(size).Absent == 0 {
 		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, size, s.Role)
 	}
 	return nil

@@ -185,8 +185,9 @@ func (n *Network) checkRenunciations(e *Era, list []Endorsement) error {
 	return nil
 }
 
-// Witnessed reports whether more sequencers have signed than may lie. Clients then enter the era unasked.
-func (c *Consent) Witnessed(n *Network) bool { return len(c.Renunciations) > n.Sequencers().Faults() }
+// Witnessed reports whether so many sequencers have signed that the others are no quorum. One of them is honest, so
+// clients then enter the era unasked.
+func (c *Consent) Witnessed(n *Network) bool { return len(c.Renunciations) > n.Sequencers().Absent }
 
 // Registry returns what makes a Network enter the era.
 func (r *Recovery) Registry() *ProvenRegistry {

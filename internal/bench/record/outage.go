@@ -52,7 +52,7 @@ func Blackouts(n *wire.Network, outages []Outage) (list []Blackout) {
 	}
 	for chain := range n.ChainCount() {
 		id := wire.ChainID(chain + 1)
-		committees = append(committees, n.Executors(id), &wire.Committee{Nodes: []wire.NodeID{ServerOf(id)}, Quorum: 1})
+		committees = append(committees, n.Executors(id), &wire.Committee{Nodes: []wire.NodeID{ServerOf(id)}, Thresholds: wire.Thresholds{Quorum: 1}})
 	}
 	for _, committee := range committees {
 		since := Never

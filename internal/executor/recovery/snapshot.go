@@ -249,7 +249,7 @@ func (t *transfer) plausible(bytes uint64) bool {
 			vouching++
 		}
 	}
-	return bytes <= maxUnvouchedBytes || vouching > committee(t.cfg).Faults()
+	return bytes <= maxUnvouchedBytes || vouching > committee(t.cfg).Liars
 }
 
 // tick asks for no part again, since a slow link cannot be told from a loss by waiting. It sends a marker instead.

@@ -107,7 +107,7 @@ func (c *Clock) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 		c.note(p.Header.Time)
 	}
 	c.answered.Add(from.Index)
-	if sequencers := c.cfg.Network.Sequencers(); c.answered.Count() > sequencers.Size()-sequencers.Quorum {
+	if c.answered.Count() > c.cfg.Network.Sequencers().Absent {
 		c.offset, c.known = c.least, true
 	}
 }

@@ -208,7 +208,7 @@ func (p *probe) migrationOf(chain wire.ChainID) wire.Migration {
 			told = append(told, m)
 		}
 	}
-	if len(told) <= executors.Faults() {
+	if len(told) <= executors.Liars {
 		return wire.Migration{}
 	}
 	slices.SortFunc(told, func(a, b wire.Migration) int {

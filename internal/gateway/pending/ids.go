@@ -38,10 +38,10 @@ func (t *Table) tooLongLived(f *flight, now time.Time) *refusal.Error {
 		}
 		switch {
 		case full == 0:
-		case whollyFull > t.cfg.Network.Executors(chain).Faults():
+		case whollyFull > t.cfg.Network.Executors(chain).Liars:
 			return refusal.New(refusal.Overloaded, "the chain remembers as many ids as it may").
 				On(t.cfg.Network.Chain(chain).Name).After(wire.IDsFullFor)
-		case excess > 0 && full > t.cfg.Network.Executors(chain).Faults():
+		case excess > 0 && full > t.cfg.Network.Executors(chain).Liars:
 			return refusal.New(refusal.Overloaded, "the chain remembers so many ids that it takes only an expiry within %.0f s",
 				wire.ShortLife.Seconds()).On(t.cfg.Network.Chain(chain).Name).After(min(excess, wire.IDsFullFor))
 		}

@@ -132,7 +132,7 @@ func (s *listings) count(q *listing, executor uint8, m *wire.ListingShare) {
 // missing refuses a listing once too few executors are left to sign it.
 func (s *listings) missing(from wire.NodeID, m *wire.ListingMissing) {
 	q := s.asked.Get(listingKey{from.Chain, m.AskListing})
-	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Faults() {
+	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Absent {
 		s.fail(q, errHistoryMissing)
 	}
 }

@@ -182,7 +182,7 @@ func (s *lookups) count(l *lookup, executor uint8, slot wire.Slot, standing *wir
 		l.standings[executor] = word
 		s.settle(l)
 		s.hasten(l)
-	} else if l.lacking.Add(executor); l.lacking.Count() > s.net.Executors(l.chain).Faults() {
+	} else if l.lacking.Add(executor); l.lacking.Count() > s.net.Executors(l.chain).Absent {
 		s.finish(l, nil, s.on(l.chain, errHistoryMissing))
 	}
 }

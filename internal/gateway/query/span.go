@@ -165,7 +165,7 @@ func (s *spans) count(q *span, executor uint8, m *wire.SpanShare) {
 // missing refuses a span once too few executors are left to sign it.
 func (s *spans) missing(from wire.NodeID, m *wire.SpanMissing) {
 	q := s.asked.Get(spanKey{from.Chain, m.From, m.FromPage, s.lastTakeback(from.Chain)})
-	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Faults() {
+	if q != nil && q.lacking.Add(from.Index) && q.lacking.Count() > s.net.Executors(q.chain).Absent {
 		s.refused(errHistoryMissing)
 		s.finish(q, nil, s.on(q.chain, errHistoryMissing))
 	}
