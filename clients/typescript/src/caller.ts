@@ -8,7 +8,6 @@ import { turnedAway } from "./fate.js";
 import { byPreference, Gateway, type Route } from "./gateways.js";
 import { Home } from "./home.js";
 import { steadyNowMs } from "./jump.js";
-import { Lines, type Member } from "./line.js";
 import type { Network } from "./network.js";
 import type { CallOptions, ClientOptions } from "./options.js";
 import { RetryBudget, type Traffic } from "./overload.js";
@@ -18,6 +17,7 @@ import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./regist
 import { Spares } from "./spare.js";
 import { Stutters } from "./stutter.js";
 import type { Submission } from "./submission.js";
+import type { Member, Turn } from "./turn.js";
 
 const leastPatienceMs = 400;
 /** How long a call may get no byte if it shares the line with a long answer. */
@@ -34,6 +34,8 @@ export type { Attempt };
 
 interface Particulars {
   submission?: Submission;
+  /** Puts it behind its signers' earlier ones. */
+  join?: (member: Member) => Turn;
   traffic?: Traffic;
   bytes?: number;
   following?: boolean;
@@ -49,7 +51,6 @@ export class Caller {
   readonly #verifier: Verifier;
   readonly #budget = new RetryBudget();
   readonly #home = new Home();
-  readonly #lines = new Lines();
   readonly #spares = new Spares();
   readonly #stutters = new Stutters();
   #known: Gateway[] = [];
@@ -139,17 +140,12 @@ export class Caller {
     );
   }
 
-  /** A transport of the program's makes a call for each submission, and those arrive in any order. */
-  get keepsLines(): boolean {
-    return !this.options.transport;
-  }
-
   /** Asks gateways until one gives an answer. The chain picks the first, together with the sender of a submission. */
   async call<T>(
     chain: string | number | undefined,
     { signal }: CallOptions,
     ask: (attempt: Attempt) => Promise<T>,
-    { submission, traffic, bytes = 0, following, inquire, isExtra, since }: Particulars = {},
+    { submission, join, traffic, bytes = 0, following, inquire, isExtra, since }: Particulars = {},
   ): Promise<T> {
     if (this.registry.isOutdated) throw turnedAway(outdated(), submission);
     const { retryForMs = 3_000, timeoutMs = 90_000, maxPending = 16_384, maxPendingBytes = 1 << 30 } = this.options;
@@ -177,7 +173,7 @@ export class Caller {
         gateways,
         attempt: ask,
         submission,
-        join: submission && this.keepsLines ? (member: Member) => this.#lines.join(submission, member) : undefined,
+        join,
         inquire,
         traffic,
         following,

@@ -13,9 +13,8 @@ import type { ReplyWait } from "./patience.js";
 import { type Cursor, showCursor } from "./proof/cursor.js";
 import type { Claim } from "./proof/ending.js";
 import { modes, type Read } from "./stream/frames.js";
-import type { Submission } from "./submission.js";
 import { placeOf, provisionalOf } from "./unverified.js";
-import { type Filter, zeroHash } from "./wire.js";
+import { type Filter, type Header, zeroHash } from "./wire.js";
 
 /** The life of an attempt. A signal costs more than the rest of a small request, so it is made only if it is read. */
 export interface Life {
@@ -37,6 +36,15 @@ export interface Life {
   waits?(): void;
   /** The read is to be a call, which can be broken off. */
   readonly isSpare?: boolean;
+}
+
+/** A submission as one call sends it. */
+export interface Outgoing {
+  readonly encoded: Uint8Array;
+  readonly header: Readonly<Header>;
+  readonly chains: readonly string[];
+  /** How often it may have left this process, with this attempt. */
+  readonly copies: number;
 }
 
 export interface Ending {
@@ -80,7 +88,7 @@ export interface Carrier {
   /** Lasts until the wait hangs up, or the loop is left. */
   watch(watch: Watch, wait: ReplyWait): AsyncIterable<Arrival>;
   /** Sends a submission, and returns what waits for its next report. */
-  follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report>;
+  follow(submission: Outgoing, provisional: boolean, life: Life): () => Promise<Report>;
   read(read: Read, life: Life): Promise<Answer>;
   /** Throws if requests could not get through, although other calls do. */
   probe(life: Life): Promise<void>;
@@ -104,7 +112,7 @@ export class Calls implements Carrier {
     private readonly rpc: Client<typeof GatewayService>,
   ) {}
 
-  follow(submission: Submission, _: boolean, { signal }: Life): () => Promise<Report> {
+  follow(submission: Outgoing, _: boolean, { signal }: Life): () => Promise<Report> {
     const reports = this.#reports(submission.encoded, submission.copies > 1, signal);
     return async () => (await reports.next()).value;
   }

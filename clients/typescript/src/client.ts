@@ -34,7 +34,6 @@ import type {
   SubmitOptions,
   WatchOptions,
 } from "./options.js";
-import { Sender } from "./order.js";
 import { parseCursor, rollbackOn } from "./proof/cursor.js";
 import type { Judge } from "./proof/judge.js";
 import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
@@ -46,11 +45,13 @@ import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
 import { Inquiries } from "./passed.js";
 import { prepare } from "./prepare.js";
-import { Strays } from "./strays.js";
+import { livesTooLong, Sender } from "./sender.js";
+import { Sending } from "./sending.js";
 import { type Draft, ownDraft, Submission } from "./submission.js";
 import { checkNotForfeited, Takebacks } from "./takeback.js";
 import { checkApiKey } from "./transport.js";
 import { dryRun, type Read } from "./try.js";
+import { type Member, Turn } from "./turn.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
 
@@ -69,8 +70,7 @@ export class Client {
   readonly #idleTurns = new IdleTurns();
   readonly #takebacks: Takebacks;
   readonly #sender: Sender;
-  readonly #strays: Strays;
-  /** Settles once the last submission that waits for the registry, or behind one that does, has gone on. */
+  /** Settles once the last submission that waits to join its lines, or behind one that does, has gone on. */
   #waiting: Promise<void> | undefined;
   /** Settles once the last submission has its signatures, so that none overtakes another. */
   #signed: Promise<unknown> = Promise.resolve();
@@ -82,8 +82,7 @@ export class Client {
     if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
     checkApiKey(options.apiKey);
     this.#caller = new Caller(network, options);
-    this.#strays = new Strays(this.network);
-    this.#sender = new Sender(this.#caller.keepsLines);
+    this.#sender = new Sender(network, !options.transport);
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
     this.#endings = new Endings(this.#caller, this.#takebacks);
     this.#inquiries = new Inquiries(this.#caller, this.#endings);
@@ -341,18 +340,21 @@ export class Client {
         submission,
       );
     }
-    const { header, chains, size: bytes } = submission;
+    const { header, chains, size: bytes, signing } = submission;
+    let sending: Sending | undefined;
+    const join = (member: Member) => new Turn((sending = new Sending(this.#sender, signing)), member);
     const follow = async (attempt: Attempt) => {
-      submission.copies++;
+      const own = sending as Sending; // it has joined before its first attempt
+      own.noteHandover();
       let stopReading: (() => void) | undefined;
       try {
-        return await this.#follow(attempt, submission, options, (news) => {
+        return await this.#follow(attempt, submission, own, options, (news) => {
           if (chains.length > 1 && news.place && !news.outcome)
             stopReading ??= this.#endings.readAhead(attempt, submission, news.place);
           return hear(news);
         });
       } catch (cause) {
-        if (cause instanceof Unsent) submission.copies--;
+        if (cause instanceof Unsent) own.noteHandover(-1);
         const { code, retryAfterMs } = fromAttempt(cause);
         if (code === "expiry_too_far") forgetFinalTime(this.network);
         if (code === "not_yet_valid") noteLogTime(this.network, header.notBefore - BigInt(retryAfterMs) * 1000n);
@@ -366,26 +368,40 @@ export class Client {
     // An expired one is never ordered, and its copy brings the proof.
     const inquire = (chain: string, stop: AbortSignal) =>
       header.expiry < BigInt(nowMs(this.network)) * 1000n ? undefined : this.#inquiries.make(submission, chain, stop);
-    const particulars = { submission, traffic, bytes, inquire, since: performance.now() };
+    const particulars = { submission, join, traffic, bytes, inquire, since: performance.now() };
+    const send = () => {
+      this.#checkLife(submission);
+      return this.#caller.call(lastRegistered, options, follow, particulars);
+    };
     submission.calls++;
     try {
-      const send = () => this.#caller.call(lastRegistered, options, follow, particulars);
-      const answer = await this.#onceKnown(lastRegistered, options, () => this.#inOrder(submission, options, send));
+      const answer = await this.#inTurn(lastRegistered, signing.checkParsed(), options, send);
       if (answer === "expired") throw expired();
       return answer;
+    } catch (error) {
+      sending?.explain(error);
+      throw error;
     } finally {
       submission.calls--;
     }
   }
 
-  /** Learns a chain first, since another client may have built the submission. Later ones wait too, or they would pass it. */
-  async #onceKnown<T>(chain: number, options: CallOptions, send: () => Promise<T>): Promise<T> {
+  /**
+   * Awaits a check, and learns a chain, since another client may have built the submission. Later ones wait too, or they would pass it.
+   * The function must put the submission in its lines before it first waits.
+   */
+  async #inTurn<T>(
+    chain: number,
+    check: Promise<unknown> | undefined,
+    options: CallOptions,
+    send: () => Promise<T>,
+  ): Promise<T> {
     const before = this.#waiting;
-    if (!before && this.network.find(chain)) return send();
+    if (!before && !check && this.network.find(chain)) return send();
     let goOn = (): void => undefined;
     const own = (this.#waiting = new Promise<void>((resolve) => (goOn = resolve)));
     try {
-      if (before) await before;
+      await Promise.all([before, check]);
       if (!this.network.find(chain)) await this.refresh(options);
     } finally {
       if (this.#waiting === own) this.#waiting = undefined;
@@ -394,116 +410,60 @@ export class Client {
     return send();
   }
 
-  /** Gives a submission its position. The function must put it in its lines before it first waits. */
-  async #inOrder<T>(
-    submission: Submission,
-    { signal, verifySaved }: SubmitOptions,
-    send: () => Promise<T>,
-  ): Promise<T> {
-    submission.beginSending(this.#sender);
-    const { copies } = submission;
-    let end: "final" | "saved" | "givenUp" = verifySaved ? "final" : "saved";
-    let ended = (): void => undefined;
-    const settled = new Promise<void>((resolve) => (ended = resolve));
-    const before = submission.awaitsItsTurn ? this.#strays.begin(submission, settled) : [];
-    for (const [, { checkClaim }] of this.#strays.passedBy(submission)) {
-      if (!checkClaim) break;
-      before.push(checkClaim());
-    }
-    submission.onPlaced.push(ended);
-    try {
-      const lines = submission.signers.map((signer, i) => `${signer} ${submission.chains[i]}`);
-      return await this.#sender.sendAfter(before, lines, signal, () => {
-        submission.checkMayLeave();
-        this.#checkPassesNone(submission);
-        return send();
-      });
-    } catch (error) {
-      end = "givenUp";
-      const known = error instanceof HarborlineError ? error : undefined;
-      if (known && (known.declined || known.refused || known.isKeptOut)) submission.sendings--;
-      if (known?.refused) end = "final";
-      else if (known?.isKeptOut) this.#strays.remove(submission);
-      else if (submission.copies > copies) this.#noteStray(submission);
-      throw error;
-    } finally {
-      submission.endSending(end);
-      ended();
-    }
-  }
-
-  #noteStray(submission: Submission): void {
-    const place = submission.claimedPlace;
-    if (submission.awaitsItsTurn) this.#strays.add(submission);
-    else if (place && submission.keepsOrder) {
-      const prove = (attempt: Attempt) =>
-        this.#endings.provesSaved(attempt, submission, place, () => new Promise(() => undefined));
-      this.#strays.add(submission, () => this.#caller.call(submission.chains[0], {}, prove));
-    }
-  }
-
-  #checkPassesNone(submission: Submission): void {
-    const [stray] = this.#strays.passedBy(submission);
-    if (!stray) return;
-    const message = `its signer's call ${stray[0]} was given up, and could run after it: send that call again until it has an outcome`;
-    throw turnedAway(new HarborlineError("out_of_order", message), submission);
-  }
-
-  /** A liar could keep what it calls saved, and order it after a later call whose position does not keep it out. */
-  #notePlaced(submission: Submission, prove?: () => Promise<boolean>): void {
-    if (!prove) submission.claimedPlace = undefined;
-    submission.isPlaced = true;
-    this.#strays.remove(submission);
-    const release = (isProven: boolean) => {
-      if (isProven) for (const tell of submission.onPlaced.splice(0)) tell();
-    };
-    submission.checkReceipt = prove && (() => void prove().then(release, () => undefined));
-    if (submission.isAwaited) submission.checkReceipt?.();
-    release(!prove);
+  /** Refuses a submission that later numbers could not keep out for all its life. */
+  #checkLife(submission: Submission): void {
+    const { life, sendings } = submission.signing;
+    if (sendings > 0 || !livesTooLong(this.network, life)) return;
+    if (submission.signing.parts.every(({ way }) => way === "unordered")) return;
+    const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
+    throw turnedAway(new HarborlineError("expiry_too_far", most), submission);
   }
 
   async #follow<T>(
     attempt: Attempt,
     submission: Submission,
+    sending: Sending,
     { verifySaved = false, onProvisional }: SubmitOptions,
     hear: (news: News) => T | undefined,
   ): Promise<T | "expired"> {
-    await this.#sign(submission);
+    await this.#sign(sending);
     if (attempt.isOver) throw new Unsent("timeout", "the attempt is over");
-    const next = attempt.gateway.carrier.follow(submission, onProvisional !== undefined, attempt);
+    const next = attempt.gateway.carrier.follow(sending, onProvisional !== undefined, attempt);
     let coming: ReturnType<typeof next> | undefined;
     const peek = () => (coming ??= next());
     for (let saved: Place | undefined; ;) {
       const report = await peek();
       coming = undefined;
       attempt.heard(report.kind !== "ending" || report.claim.outcomes.length > 0);
-      submission.copies++; // whatever error ends this attempt
+      sending.noteHandover(); // whatever error ends this attempt
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
-        if (outcome?.committed) this.#strays.noteCommit(submission, submission.noteCommit());
-        submission.endSending("final");
-        this.#notePlaced(submission);
+        sending.settle(outcome?.committed);
         if (!outcome) return "expired";
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;
-        const prove = (more: () => unknown) => this.#endings.provesSaved(attempt, submission, report.place, more);
-        if (verifySaved && !(await prove(peek))) continue;
-        saved = report.place;
-        if (!submission.isPlaced || submission.claimedPlace) submission.claimedPlace = saved;
-        this.#notePlaced(submission, verifySaved ? undefined : () => prove(() => new Promise(() => undefined)));
-        news = { place: saved };
+        const prove = (by: Attempt, more: () => unknown = () => new Promise(() => undefined)) =>
+          this.#endings.provesSaved(by, submission, report.place, more);
+        const proveLater = () => this.#caller.call(sending.chains[0], {}, prove, { isExtra: true });
+        // A liar could keep what it calls saved, and order it after a later call whose position does not keep it out.
+        sending.noteClaim(verifySaved ? undefined : () => prove(attempt), proveLater);
+        if (verifySaved && !(await prove(attempt, peek))) continue;
+        if (verifySaved) sending.settle();
+        news = { place: (saved = report.place) };
       } else {
         news = { place: saved, legs: report.legs };
       }
       const answer = attempt.callBack(() => hear(news));
-      if (answer !== undefined) return answer;
+      if (answer === undefined) continue;
+      if (report.kind === "saved" && !verifySaved) sending.believe();
+      return answer;
     }
   }
 
-  #sign(submission: Submission): Promise<unknown> {
-    const [before, own] = [this.#signed, submission.finishSigning().catch(() => undefined)]; // encoded signs the rest
+  #sign(sending: Sending): Promise<unknown> {
+    const [before, own] = [this.#signed, sending.finishSigning().catch(() => undefined)]; // encoded signs the rest
     return (this.#signed = own.then(() => before));
   }
 

@@ -39,6 +39,11 @@ export class HarborlineError extends Error {
    * else who has the bytes, can have it ordered until it expires. It is never set with refused.
    */
   declined = false;
+  /**
+   * The submission has a signature without a position, and a gateway may have kept it. So it can still run, also after
+   * its signer's later calls. Submit it again until it has an outcome, if those must follow it.
+   */
+  unordered = false;
   /** @internal It ended a whole stream, so it says nothing of the other gateways. */
   ofStream = false;
   /** @internal A later call of its signer is saved, and keeps it from committing at its position. */

@@ -7,10 +7,10 @@ import { fromAttempt, HarborlineError, OutOfTurn } from "./errors.js";
 import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
-import type { Member, Turn } from "./line.js";
 import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { onBytes } from "./transport.js";
+import type { Member, Turn } from "./turn.js";
 
 /** Ends an attempt that has had no byte for so long. Its connection may hang for good, so a new one is made. */
 const attemptLifeMs = 15_000;
@@ -116,7 +116,7 @@ export interface Plan<T> {
   gateways: Gateway[];
   attempt: (attempt: Attempt) => Promise<T>;
   /** A submission that may be ordered already is pursued until the timeout, and not just for retryForMs. */
-  submission?: { copies: number; hasPosition?: boolean } | undefined;
+  submission?: { copies: number } | undefined;
   /** Puts a submission in line behind its signer's earlier ones. */
   join?: ((member: Member) => Turn) | undefined;
   inquire?: Inquire | undefined;
@@ -181,6 +181,8 @@ class Pursuit<T> implements Member {
   #passed: { chain: string; isKeptOut: boolean; mayGo?: boolean } | undefined;
   #inquiry: AbortController | undefined;
   #inquiries = 0;
+  /** How often a gateway has said that it is not valid yet. */
+  #earlyWords = 0;
 
   constructor(
     private readonly plan: Plan<T>,
@@ -218,6 +220,10 @@ class Pursuit<T> implements Member {
       this.#launchAt = 0;
       this.#wake();
     });
+  }
+
+  hurry(): void {
+    if (this.#lastError?.code === "not_yet_valid" && this.#open.length === 0 && !this.#behind) this.#schedule(0);
   }
 
   /** One that may be ordered already is owed its outcome. Any other ends with its refusal. */
@@ -262,8 +268,8 @@ class Pursuit<T> implements Member {
       );
     } else if (isAbsent && this.#turn?.isAlone) {
       // Those that went ahead have ended unsaved.
-      this.#turn.leave();
-      [this.#passed, this.#turn] = [undefined, this.plan.join?.(this)];
+      this.#turn.rejoin();
+      this.#passed = undefined;
     } else if (isAbsent || (error && !isFinal(error) && (!error.chain || error.code !== "unavailable"))) {
       this.#schedule(backoffMs(this.#inquiries++, Math.min(error.retryAfterMs, maxBackoffMs)));
     } else {
@@ -290,10 +296,15 @@ class Pursuit<T> implements Member {
     // One gateway's outage is none of a line that another gateway saves.
     const held = this.#heldUp;
     if (held && accountOf(held.refusal) === outage && turn.progress > held.progress) this.#heldUp = undefined;
-    if (!turn.isFirst) {
+    const isFree = turn.mayLeave();
+    if (isFree instanceof HarborlineError) {
+      this.#fail(isFree);
+      return false;
+    }
+    if (!isFree || !turn.isFirst) {
       const refusal = turn.refusalAhead;
       const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
-      const lead = refusal ? undefined : turn.leads.find(usable);
+      const lead = refusal || !isFree ? undefined : turn.leads.find(usable);
       if (!lead || !turn.seekRoom()) {
         if (refusal && !this.#heldUp) {
           this.#heldUp = { at: now, refusal, progress: turn.progress };
@@ -431,8 +442,7 @@ class Pursuit<T> implements Member {
       if (isPlaced) this.#turn?.notePlace();
       if (this.#open.includes(attempt) && !told) this.#schedule(2 * patienceMs, true);
       this.#exposed = this.#taken = told = true;
-      this.#turn?.noteExposure();
-      this.#turn?.leave(true);
+      this.#turn?.noteSaved();
     };
     const silent = () => {
       if (traffic && this.#open.at(-1) === attempt && this.#idle.length > 0) this.#schedule(0, true);
@@ -493,8 +503,7 @@ class Pursuit<T> implements Member {
     for (const outrun of this.#open.slice(0, at)) outrun.gateway.noteOutrun();
     winner.gateway.hear();
     this.plan.budget.noteAnswer();
-    this.#turn?.noteExposure();
-    this.#turn?.leave(true);
+    this.#turn?.noteSaved();
     this.#end();
     this.resolve(value);
   }
@@ -516,8 +525,10 @@ class Pursuit<T> implements Member {
     if (this.#exposed) this.#turn?.noteExposure();
     if (error.code === "not_yet_valid" && error.retryable && performance.now() + error.retryAfterMs < this.#endsAt) {
       this.#idle.push(gateway); // last, since its clock may be the wrong one
-      if (!this.plan.submission?.hasPosition) this.#turn?.leave();
-      this.#schedule(Math.min(error.retryAfterMs, maxBackoffMs));
+      if (!this.#turn?.hasPosition) this.#turn?.stepAside(false);
+      // Later calls may wait for it, so each other gateway is asked first.
+      const asksNext = this.#turn?.hasPosition && ++this.#earlyWords < this.plan.gateways.length;
+      this.#schedule(asksNext ? 0 : Math.min(error.retryAfterMs, maxBackoffMs));
       return;
     }
     gateway.blame(error);
@@ -569,7 +580,8 @@ class Pursuit<T> implements Member {
     this.#inquiry?.abort();
     this.#behind = false;
     if (this.openAt().length > 0) this.#turn?.noteExposure();
-    this.#turn?.leave();
+    this.#turn?.end();
+    this.#turn = undefined;
     this.plan.signal?.removeEventListener("abort", this.#abort);
     for (const attempt of this.#open.splice(0)) attempt.end();
     this.#called?.at(-1)?.end();

@@ -1,5 +1,6 @@
 import type { Query } from "./answers.js";
 import { encode, ownBytes, toUtf8, uint } from "./codec.js";
+import { checkSize } from "./copy.js";
 import { HarborlineError, must } from "./errors.js";
 import { toJsonBytes } from "./json.js";
 import { covers } from "./losses.js";
@@ -7,7 +8,6 @@ import type { Network } from "./network.js";
 import type { ReadOptions } from "./options.js";
 import type { Expectation } from "./proof/read.js";
 import { modes, type Read } from "./stream/frames.js";
-import { checkSize } from "./submission.js";
 import * as wire from "./wire.js";
 
 const maxQueries = 1024;

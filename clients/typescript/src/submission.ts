@@ -2,19 +2,17 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 
 import { defaultLifetimeMs, defaultNotBeforeMs, nowMs } from "./clock.js";
-import { decode, encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
+import { encode, fromUtf8, ownBytes, Reader, toUtf8 } from "./codec.js";
+import { blank, checkSize, Copy } from "./copy.js";
 import type { Key } from "./crypto.js";
 import { checkingInput, checkKnown, HarborlineError } from "./errors.js";
-import { isRepeatable, turnedAway, unbuilt } from "./fate.js";
+import { isRepeatable, unbuilt } from "./fate.js";
 import { isSameJson, parseArguments, toJsonBytes } from "./json.js";
-import { noPosition, type Position } from "./lane.js";
-import { livesTooLong } from "./lasting.js";
-import type { Place } from "./answers.js";
-import { checkLeg, checkSigner, legDigest, signedBy, walletsOf } from "./legs.js";
+import { checkLeg, checkSigner, legDigest, walletsOf } from "./legs.js";
 import type { Chain, Network } from "./network.js";
-import { type Sender, Standing } from "./order.js";
 import { withPasses } from "./pass.js";
 import { type Binary, ethereumSignature, kindOf, type PasskeyAssertion, passkeySignature } from "./signers.js";
+import { type Signature, Signing } from "./signing.js";
 import { type TypedData, typedData } from "./typed.js";
 import * as wire from "./wire.js";
 
@@ -86,8 +84,6 @@ export interface Draft {
 }
 
 const noMemo = new Uint8Array();
-const blank = new Uint8Array(64);
-const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0);
 
 /**
  * A draft in its canonical form. It may be sent any number of times, to any gateways, and takes effect at
@@ -96,46 +92,25 @@ const isBlank = (signature: Uint8Array) => signature.every((byte) => byte === 0)
 export class Submission {
   /** The digest of its header. Signing does not change it. */
   readonly id: string;
-  /** @internal How often it may have left this process with all its signatures, or so that others can add the rest. */
-  copies = 0;
   /** @internal The calls that are sending it now. */
   calls = 0;
-  /** @internal The calls that are sending it or have done so, but for those that were turned away. */
-  sendings = 0;
-  #isForOthers = false;
-  /** @internal A gateway has said that it is saved, or it has ended. */
-  isPlaced = false;
-  /** @internal Where a gateway has said that it is saved, until that is proven or it has ended. */
-  claimedPlace: Place | undefined;
   /** @internal */
-  readonly onPlaced: (() => void)[] = [];
-  /** @internal A later call waits for the proof that it is saved. */
-  isAwaited = false;
-  /** @internal Holds a gateway's word of that to the log. */
-  checkReceipt: (() => void) | undefined;
-  #encoded: Uint8Array;
-  /** Its byte strings are parts of #encoded, so a signature is written to both at once. */
-  #body: wire.Body;
-  readonly #keys: Key[] = [];
-  /** Those whose signatures nobody has needed yet. Sending has them made on another thread. */
-  #owing: Key[] = [];
-  /** For the signers whose positions this process has chosen. */
-  readonly #standings = new Map<string, Standing>();
-  /** For the positions that came in bytes, from this process. */
-  #adopted: Standing[] = [];
-  /** A client has got it to send. */
-  #isIssued = false;
+  readonly signing: Signing;
 
   private constructor(
     private readonly network: Network,
     encoded: Uint8Array,
   ) {
-    checkSize("the submission", wire.countedBytes(encoded), wire.maxSubmissionBytes);
-    this.#encoded = encoded;
-    this.#body = decode(wire.submission, encoded);
-    checkHeader(network, this.#body.header);
-    this.#body.legs.forEach(checkSigner);
-    this.id = wire.header.digest(this.#body.header);
+    const copy = new Copy(encoded);
+    const { header, legs } = copy.body;
+    checkHeader(network, header);
+    legs.forEach(checkSigner);
+    this.id = copy.id;
+    this.signing = new Signing(
+      network,
+      copy,
+      header.legs.map(({ chain }) => network.chain(chain).name),
+    );
   }
 
   /** Makes a submission, and signs the legs whose signers are among the keys. Other signers add theirs with sign. */
@@ -144,7 +119,7 @@ export class Submission {
       return checkingInput(() => {
         const submission = new Submission(network, encode(wire.submission, bodyOf(network, draft, keys[0])));
         if (draft.passes?.length) submission.addPasses(...draft.passes);
-        submission.#sign(keys);
+        submission.signing.addKeys(keys);
         if (isRepeatable(draft)) submission.copies++; // an earlier build may have given this id
         return submission;
       });
@@ -158,7 +133,7 @@ export class Submission {
     return checkingInput(() => {
       checkSize("the submission", wire.countedBytes(data), wire.maxSubmissionBytes);
       const submission = new Submission(network, new Uint8Array(data));
-      const { header, legs } = submission.#body;
+      const { header, legs } = submission.body;
       if (legs.length !== header.legs.length) throw new Error("the legs differ from their digests in the header");
       legs.forEach((leg, at) => checkLeg(network, header, at, leg));
       if (header.network !== network.signingId && submission.unsigned.length > 0) {
@@ -171,210 +146,78 @@ export class Submission {
   }
 
   /**
-   * Keeps toBytes, challenge and typedData from giving it a position. Call this first if somebody else is to send it, at a time
-   * of their choosing. Otherwise the signer's later calls may overtake it, if an earlier one has been given up.
-   *
-   * A relay calls it on what it has parsed, so that a call which is given up gets no later one refused.
+   * Marks it as unordered. It then gets no position, so no later call can overtake it, and it is never out_of_order. Call this
+   * first if somebody else is to send it, at a time of their choosing. A relay calls it on what it has parsed.
    */
   forOthers(): this {
-    this.#isForOthers = true;
+    this.signing.isForOthers = true;
     this.copies++;
     return this;
   }
 
   /**
-   * Once they have all signatures, these are the bytes that are sent, unless their position would not follow all that the client
-   * has sent by then. It then signs the same id at one that does.
+   * Once they have all signatures, these are the bytes that are sent. But the client signs the same id at another position if theirs
+   * would not follow all that it has sent by then, or if the program keeps other bytes of the same signer.
    */
   toBytes(): Uint8Array {
-    // If others have the id, all should come to the same bytes.
-    if (this.unsigned.length === 0 && this.copies === 0 && this.sendings === 0 && !this.#isDatedAhead) {
-      for (const { account } of this.#keys) this.#standingOf(account).reserve(false);
-      this.#followStandings();
-    }
+    this.signing.offerKeys();
     this.copies++;
     return this.encoded.slice();
   }
 
-  /** @internal Takes the positions that a client's order calls for, unless another call may have had the bytes ordered. */
-  beginSending(sender: Sender): void {
-    if (this.sendings === 0 && !this.#isDatedAhead) this.#settle(sender);
-    this.sendings++;
-    this.#isIssued = true;
-  }
-
-  #settle(sender: Sender): void {
-    for (const { account } of this.#keys) this.#standingOf(account);
-    if (!this.#isIssued && this.#standings.size === 0 && !this.#isForOthers && this.ownLegs.length > 0) {
-      this.#checkLife(); // once declined, it would stop its signer for all its life
-    }
-    for (const [signer, standing] of this.#standings) {
-      const movable = this.#keys.some(({ account }) => account === signer);
-      if (this.#isIssued && !movable) continue; // such a resend keeps its first place in the order
-      this.#checkLife();
-      if (!standing.settle(sender, movable)) throw this.#outOfOrder(signer, standing);
-    }
-    this.#followStandings();
-    const others = this.#body.legs.filter(({ signer, lane }) => lane && !this.#standings.has(signer));
-    this.#adopted = others.flatMap((leg) => Standing.adopt(sender, this.id, leg) ?? []);
-  }
-
-  #checkLife(): void {
-    if (!livesTooLong(this.network, this.header)) return;
-    const most = `the expiry may be at most ${this.network.genesis.params.lifetime_seconds} s ahead`;
-    throw turnedAway(new HarborlineError("expiry_too_far", most), this);
-  }
-
-  /** Follows a move to a position that has no signature yet. */
-  #outOfOrder(signer: string, { at }: Standing) {
-    const hasKey = this.#keys.some(({ account }) => account === signer);
-    if (!hasKey) this.#setLegsOf({ signer, ...at, signature: blank, assertion: undefined });
-    const advice = hasKey ? "send it again" : "have it signed again";
-    const message = `its position does not follow a call of ${signer} that was given up: ${advice}`;
-    return turnedAway(new HarborlineError("out_of_order", message), this);
-  }
-
-  /** @internal Follows its wait for calls in other lanes. */
-  checkMayLeave(): void {
-    for (const [signer, standing] of this.#standings) {
-      if (standing.mayLeave()) continue;
-      this.#isIssued = false;
-      throw this.#outOfOrder(signer, standing);
-    }
-  }
-
-  /** @internal Follows each sending. A final one has shown that the submission cannot run late. */
-  endSending(end: "final" | "saved" | "givenUp"): void {
-    for (const standing of [...this.#standings.values(), ...this.#adopted]) {
-      if (end === "final") standing.close();
-      else standing.endSending(end);
-    }
-  }
-
-  /** @internal Comes before the end of the sending. It returns the signers whose positions are sure to be in the log. */
-  noteCommit(): string[] {
-    return [...this.#standings].flatMap(([signer, standing]) => (standing.noteCommit() ? signer : []));
-  }
-
-  /** @internal Its sender's order is promised, and it may yet run late. */
-  get awaitsItsTurn(): boolean {
-    return !this.isPlaced && this.keepsOrder;
+  /** @internal */
+  get copies(): number {
+    return this.signing.copies;
   }
 
   /** @internal */
-  get keepsOrder(): boolean {
-    return !this.#isForOthers && !this.#isDatedAhead;
-  }
-
-  /** @internal Its legs, but for those of co-signers who have only handed their parts to this process. */
-  get ownLegs(): (wire.Leg & { chain: number })[] {
-    const { header, legs } = this.#body;
-    return legs
-      .map((leg, i) => ({ ...leg, chain: header.legs[i]?.chain ?? 0 }))
-      .filter(({ signer }) => this.#standings.has(signer) || legs.every((leg) => leg.signer === signer));
-  }
-
-  /** @internal None of a signer's legs can ever run. Anyone can make such bytes in its name. */
-  forges(signer: string): boolean {
-    const { header, legs } = this.#body;
-    return !this.#standings.has(signer) && !legs.some((leg) => leg.signer === signer && signedBy(header, this.id, leg));
-  }
-
-  /** @internal A later call could overtake it. */
-  get hasPosition(): boolean {
-    return this.#body.legs.some(({ lane }) => lane);
-  }
-
-  /** One that is not valid yet gets no position, since its signer's next would overtake it. */
-  get #isDatedAhead(): boolean {
-    return this.header.notBefore > timeOf(nowMs(this.network));
-  }
-
-  #standingOf(account: string): Standing {
-    const standing =
-      this.#standings.get(account) ?? new Standing(this.network, this.#body, this.id, account, this.copies === 0);
-    this.#standings.set(account, standing);
-    return standing;
-  }
-
-  /** Has its own keys sign again if their positions have changed. */
-  #followStandings(): void {
-    const positions = new Map(this.#keys.map(({ account }) => [account, this.#standingOf(account).at]));
-    const hasMoved = ({ signer, lane = 0n, number = 0 }: wire.Leg) => {
-      const at = positions.get(signer);
-      return at && (at.lane !== lane || at.number !== number);
-    };
-    if (!this.#body.legs.some(hasMoved)) return;
-    this.#recode(this.#body.legs.map((leg) => ({ ...leg, ...positions.get(leg.signer) })));
-    this.#owing = [...this.#keys];
-  }
-
-  #positionOf(account: string): Position {
-    const { lane, number } = this.#body.legs.find(({ signer }) => signer === account) ?? noPosition;
-    return { lane: lane ?? 0n, number: number ?? 0 };
-  }
-
-  #digestFor({ account }: Key): string {
-    const { lane, number } = this.#positionOf(account);
-    return wire.inLane(this.id, lane, number);
+  set copies(count: number) {
+    this.signing.copies = count;
   }
 
   /** @internal It is not to be changed. */
   get encoded(): Uint8Array {
-    for (const key of this.#owing.splice(0)) this.#setSignature(key.account, key.sign(this.#digestFor(key)));
-    return this.#encoded;
+    return this.signing.copy.encoded;
   }
 
   /** @internal */
   get size(): number {
-    return this.#encoded.length;
+    return this.signing.copy.size;
   }
 
   /** @internal */
   get header(): Readonly<wire.Header> {
-    return this.#body.header;
+    return this.body.header;
   }
 
   /** @internal Its signatures may be missing. */
   get body(): Readonly<wire.Body> {
-    return this.#body;
-  }
-
-  /** @internal Makes the signatures that are owed, away from this thread. */
-  async finishSigning(): Promise<void> {
-    for (const key of [...this.#owing]) {
-      const encoded = this.#encoded;
-      const signature = await key.signAsync(this.#digestFor(key));
-      if (encoded !== this.#encoded) return; // it has another position by now
-      if (this.#owing.includes(key)) this.#setSignature(key.account, signature);
-      this.#owing = this.#owing.filter((other) => other !== key);
-    }
+    return this.signing.copy.body;
   }
 
   /** The legs' chains, in order. */
   get chains(): string[] {
-    return this.#body.header.legs.map((leg) => this.network.chain(leg.chain).name);
+    return [...this.signing.chains];
   }
 
   /** The legs' signers, in order. */
   get signers(): string[] {
-    return this.#body.legs.map((leg) => leg.signer);
+    return this.body.legs.map((leg) => leg.signer);
   }
 
   /** The legs' methods, in order. */
   get methods(): string[] {
-    return this.#body.legs.map((leg) => fromUtf8(leg.method));
+    return this.body.legs.map((leg) => fromUtf8(leg.method));
   }
 
   /** In microseconds since 1970. */
   get expiryMicros(): bigint {
-    return this.#body.header.expiry;
+    return this.body.header.expiry;
   }
 
   /** The accounts that have yet to sign. */
   get unsigned(): string[] {
-    const lacks = (leg: wire.Leg) => !this.#owing.some((key) => key.account === leg.signer) && isBlank(leg.signature);
-    return [...new Set(this.#body.legs.filter(lacks).map((leg) => leg.signer))];
+    return this.signing.unsigned;
   }
 
   /**
@@ -384,7 +227,7 @@ export class Submission {
    */
   toDraft({ rawArgs = false } = {}): Required<Omit<Draft, "micros" | "passes">> & Draft {
     this.copies++;
-    const { header, legs } = structuredClone(this.#body);
+    const { header, legs } = structuredClone(this.body);
     const micros = { expiry: Number(header.expiry % 1000n), notBefore: Number(header.notBefore % 1000n) };
     const name = (chain = 0) => this.network.chain(chain).name;
     const shownCall = ({ method, args }: Pick<wire.Leg, "method" | "args">): Call => ({
@@ -412,7 +255,8 @@ export class Submission {
 
   /** Signs the legs whose signers are among the keys. A signature covers the whole bundle, so read toDraft first. */
   sign(...keys: Key[]): this {
-    if (!this.#sign(keys)) throw new HarborlineError("bad_signature", "no leg has one of these keys as its signer");
+    if (!this.signing.addKeys(keys))
+      throw new HarborlineError("bad_signature", "no leg has one of these keys as its signer");
     return this;
   }
 
@@ -421,7 +265,8 @@ export class Submission {
    * others. The id and the signatures stay as they are.
    */
   addPasses(...passes: string[]): this {
-    this.#recode(withPasses(this.#body, passes));
+    const legs = withPasses(this.body, passes);
+    this.signing.copy = this.signing.copy.with((_, i) => legs[i]);
     return this;
   }
 
@@ -435,11 +280,9 @@ export class Submission {
    * and one signature serves for all that account's legs. It has a position just when a challenge would.
    */
   typedData(account: string): TypedData {
-    const leg = this.#unsignedLegOf(account);
-    if (!leg || kindOf(account) !== "ethereum") {
-      throw new HarborlineError("bad_signature", "no leg lacks the signature of this Ethereum account");
-    }
-    return checkingInput(() => typedData(this.network, this.#body, this.id, { ...leg, ...this.#ask(account) }));
+    const leg = kindOf(account) === "ethereum" && this.signing.ask(account);
+    if (!leg) throw new HarborlineError("bad_signature", "no leg lacks the signature of this Ethereum account");
+    return checkingInput(() => typedData(this.network, this.body, this.id, leg));
   }
 
   /** Takes the 65 bytes, or their hex, that a wallet has returned for typedData. */
@@ -453,24 +296,9 @@ export class Submission {
    * known elsewhere gets no position, so that all who have it come to the same challenge.
    */
   challenge(account: string): Uint8Array<ArrayBuffer> {
-    if (!this.#unsignedLegOf(account))
-      throw new HarborlineError("bad_signature", "no leg lacks this account's signature");
-    const { lane, number } = this.#ask(account);
-    return Uint8Array.from(hexToBytes(wire.inLane(this.id, lane, number)));
-  }
-
-  /**
-   * Returns the position at which an outside signer is to sign. The bytes carry it, so that a parsed copy can take the
-   * signature. But a position that came in bytes is never offered: it could overtake all that its signer has sent.
-   */
-  #ask(account: string): Position {
-    const asked = this.#standings.get(account)?.at;
-    if (asked || this.copies > 0 || this.#isDatedAhead) return asked ?? noPosition;
-    const standing = this.#standingOf(account);
-    standing.reserve(this.unsigned.length > 1);
-    const { at } = standing;
-    this.#setLegsOf({ signer: account, ...at });
-    return at;
+    const leg = this.signing.ask(account);
+    if (!leg) throw new HarborlineError("bad_signature", "no leg lacks this account's signature");
+    return Uint8Array.from(hexToBytes(wire.inLane(this.id, leg.lane, leg.number)));
   }
 
   /** Takes an assertion of the challenge, with the public key that passkeyAccount takes. */
@@ -478,51 +306,9 @@ export class Submission {
     return checkingInput(() => this.#add(passkeySignature(publicKey, response)));
   }
 
-  #unsignedLegOf(account: string): wire.Leg | undefined {
-    return this.unsigned.includes(account) ? this.#body.legs.find(({ signer }) => signer === account) : undefined;
-  }
-
-  /** Takes a signature that covers the position that the bytes carry for its signer, or none. */
-  #add(given: Pick<wire.Leg, "signer" | "assertion" | "signature">): this {
-    const first = this.#unsignedLegOf(given.signer);
-    const isSigned = (at: Position) => first && signedBy(this.header, this.id, { ...first, ...given, ...at });
-    const at = [this.#positionOf(given.signer), noPosition].find(isSigned);
-    if (!at) throw new HarborlineError("bad_signature", "this is not a signature that the submission lacks");
-    if (!at.lane) {
-      this.#standings.get(given.signer)?.close();
-      this.#standings.delete(given.signer);
-    }
-    this.copies++;
-    this.#setLegsOf({ ...given, ...at });
+  #add(given: Signature): this {
+    this.signing.add(given);
     return this;
-  }
-
-  #setLegsOf(given: Partial<wire.Leg>): void {
-    this.#recode(this.#body.legs.map((leg) => (leg.signer === given.signer ? { ...leg, ...given } : leg)));
-  }
-
-  /** Takes legs that differ only in what the id does not cover. */
-  #recode(legs: wire.Leg[]): void {
-    const encoded = encode(wire.submission, { header: this.header, legs });
-    checkSize("the submission", wire.countedBytes(encoded), wire.maxSubmissionBytes);
-    [this.#encoded, this.#body] = [encoded, decode(wire.submission, encoded)];
-  }
-
-  #sign(keys: Key[]): boolean {
-    const signers = keys.filter((key) => this.#body.legs.some((leg) => leg.signer === key.account));
-    for (const key of signers) {
-      if (this.#keys.some(({ account }) => account === key.account)) continue;
-      if (this.#positionOf(key.account).lane) {
-        this.#setLegsOf({ signer: key.account, ...noPosition }); // another may have chosen it
-      }
-      this.#keys.push(key);
-      this.#owing.push(key);
-    }
-    return signers.length > 0;
-  }
-
-  #setSignature(account: string, signature: Uint8Array): void {
-    for (const leg of this.#body.legs) if (leg.signer === account) leg.signature.set(signature);
   }
 }
 
@@ -535,10 +321,6 @@ let salts = new Reader(new Uint8Array());
 function newSalt(): Uint8Array {
   if (salts.left === 0) salts = new Reader(randomBytes(8 * 128));
   return salts.take(8);
-}
-
-export function checkSize(what: string, length: number, limit: number): void {
-  if (length > limit) throw new HarborlineError("too_large", `${what} has ${length} bytes, and the limit is ${limit}`);
 }
 
 /** Decodes arguments, and keeps their bytes if those could not be made again. */

@@ -173,7 +173,7 @@ test("a call in another lane leaves only once the log bears out that the one bef
     const key = Key.generate();
     const build = () =>
       Submission.build(fake.network, { legs: [{ chain: "chain-1", method: "pay" }], notBefore: timeOf(50) }, key);
-    const [first, second] = [build(), build()];
+    const [first, second] = [build(), Submission.parse(fake.network, build().toBytes())];
     const arrivals: number[] = [];
     const client = fake.dialAll([
       {
@@ -197,9 +197,8 @@ test("so it is after that one was given up", async (t) => {
   for (const slot of [90n, 100n]) {
     const [key, stop] = [Key.generate(), new AbortController()];
     const draft = { legs: [{ chain: "chain-1", method: "pay" }], notBefore: timeOf(50) };
-    const build = () =>
-      Submission.parse(fake.network, Submission.build(fake.network, draft, key).forOthers().toBytes());
-    const [first, second] = [build(), build()];
+    const build = () => Submission.build(fake.network, draft, key);
+    const [first, second] = [build(), Submission.parse(fake.network, build().toBytes())];
     const client = fake.dialAll([
       {
         ...logOf(first, { 90: { copy: "badly signed" }, 100: { copy: "true" } }),

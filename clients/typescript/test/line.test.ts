@@ -14,8 +14,9 @@ import { OutOfTurn } from "../src/errors.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
-import { Lines, type Member } from "../src/line.js";
-import { Sender } from "../src/order.js";
+import { Sender } from "../src/sender.js";
+import { Sending } from "../src/sending.js";
+import { type Member, Turn } from "../src/turn.js";
 import type { Attempt } from "../src/pursuit.js";
 import * as frames from "../src/stream/frames.js";
 import { Stream } from "../src/stream/stream.js";
@@ -293,10 +294,7 @@ test("a submission waits for none that only a gateway calls not valid yet", asyn
   const [other, later] = [s.send([3], bob), s.send([2])];
   await s.pass(50);
   assert.ok(s.saved.has(other.id));
-  assert.ok(!s.saved.has(later.id), "this is no longer a known issue");
-  await s.within(later.end, 46_000);
   assert.deepEqual([s.saved.has(later.id), s.errors.size, s.overtaken.size], [true, 0, 0]);
-  t.todo("expected failure: the signer's next call on that chain has waited");
 });
 
 test("a submission waits for no other signer or chain, nor for one that is not valid yet", async (t) => {
@@ -503,22 +501,25 @@ test("a submission is not sent behind one that its stream has never had", async 
 });
 
 test("a refused bundle gives way, though its chain has since saved an earlier call", () => {
-  const lines = new Lines();
-  const join = (...chains: string[]) => {
+  const [client, key] = [new Sender(fake.network, true), Key.generate()];
+  const join = (...chains: number[]) => {
     const none = () => undefined;
     const member: Member = {
       openAt: () => [],
       attemptAt: none,
       nudge: none,
+      hurry: none,
       notePassed: none,
-      giveWay: () => turn.leave(),
+      giveWay: () => turn.end(),
     };
-    const turn = lines.join({ chains, signers: chains.map(() => "alice") }, member);
+    const { signing } = Submission.build(fake.network, { legs: chains.map((chain) => legOf(key, chain)) }, key);
+    const turn: Turn = new Turn(new Sending(client, signing), member);
     return turn;
   };
-  const [earlier, bundle, later] = [join("slow"), join("quick", "slow"), join("quick")];
-  bundle.noteRefusal(new HarborlineError("chain_lagging", "it lags", { chain: "slow" }));
-  earlier.leave(true);
+  const [earlier, bundle, later] = [join(3), join(2, 3), join(2)];
+  earlier.noteAttempt({} as never);
+  bundle.noteRefusal(new HarborlineError("chain_lagging", "it lags", { chain: "chain-3" }));
+  earlier.noteSaved();
   later.clearWay();
   assert.ok(later.isFirst);
 });
@@ -647,13 +648,14 @@ test("the order is that of sending, and not of building", async (t) => {
 });
 
 test("bytes that the program has seen are those that are sent, and are not overtaken while it keeps them", async (t) => {
-  const s = sender(t, {});
-  await s.within(s.sendBuilt(stored()).end, 100);
-  const kept = plainly();
+  const { sign, sendBuilt, within, allInOrder, hoard } = hoarded(t, {});
+  await within(sendBuilt(sign("stored")).end, 100);
+  const kept = sign("plain");
   const bytes = kept.toBytes();
-  for (const later of [stored, plainly, () => kept]) await s.within(s.sendBuilt(later()).end, 100);
-  await s.allInOrder();
-  assert.deepEqual(Uint8Array.from(s.hoard.at(-1) ?? []), bytes);
+  for (const later of [() => sign("stored"), () => sign("plain"), () => kept])
+    await within(sendBuilt(later()).end, 100);
+  await allInOrder();
+  assert.deepEqual(Uint8Array.from(hoard.at(-1) ?? []), bytes);
 });
 
 test("a declined submission can be sent again after later ones, and runs once", async (t) => {
@@ -668,7 +670,7 @@ test("a declined submission can be sent again after later ones, and runs once", 
   assert.deepEqual([...s.saved], [id, declined.id]);
 });
 
-test("with a transport of the program's, calls in turn share a lane, and calls at once do not", async () => {
+test("with a transport of the program's, calls share a lane, and rise in the order of sending", async () => {
   const positions: [lane: bigint | undefined, number: number][] = [];
   const client = fake.dial({
     async *follow({ submission }) {
@@ -683,11 +685,10 @@ test("with a transport of the program's, calls in turn share a lane, and calls a
   await save();
   await Promise.all([save(), save()]);
   const lane = positions[0]?.[0] ?? assert.fail();
-  assert.deepEqual(positions.slice(0, 2), [
-    [lane, 0],
-    [lane, 1],
-  ]);
-  assert.notEqual(positions[2]?.[0], lane);
+  assert.deepEqual(
+    positions,
+    [1, 2, 3].map((number) => [lane, number]),
+  );
 });
 
 for (const state of ["on its way", "given up"])
@@ -695,22 +696,30 @@ for (const state of ["on its way", "given up"])
     const key = Key.generate();
     const build = (signer: Key, lifeMs: number) =>
       Submission.build(fake.network, { legs: [legOf(signer)], expiry: new Date(Date.now() + lifeMs) }, signer);
-    const client = new Sender(true);
+    const client = new Sender(fake.network, true);
+    const sendings: Sending[] = [];
     const lasts = (submission: Submission) => {
       const bytes = submission.toBytes();
-      submission.beginSending(client);
+      const sending = new Sending(client, submission.signing);
+      assert.equal(sending.mayLeave(), true);
+      sending.depart();
+      sending.noteHandover();
+      sendings.push(sending);
       assert.deepEqual(submission.toBytes(), bytes);
-      if (submission !== long) submission.endSending("final");
+      if (submission !== long) {
+        sending.settle();
+        sending.end();
+      }
       return (decode(wire.submission, bytes).legs[0]?.number ?? 0) >= 2 ** 31;
     };
     const long = build(key, 300_000);
     const elsewhere = Submission.build(fake.network, { legs: [legOf(key)] });
     assert.ok(!lasts(long));
-    if (state === "given up") long.endSending("givenUp");
+    if (state === "given up") sendings[0]?.end();
     assert.ok(lasts(build(key, 60_000)));
     assert.ok(lasts(elsewhere.addSignature(key.account, key.sign(bytesToHex(elsewhere.challenge(key.account))))));
     assert.ok(!lasts(build(Key.generate(), 60_000)));
-    long.endSending("final");
+    sendings[0]?.settle();
     assert.ok(!lasts(build(key, 60_000)));
   });
 
@@ -820,7 +829,6 @@ for (const first of Object.keys(signings)) {
     assert.deepEqual([place(await follow(two)), place(earlier)], [true, false]);
     const third = await follow(three);
     assert.deepEqual([place(await follow(passed)), place(third)], [true, false]);
-    if (first === "prompt") t.todo("expected failure: a prompt had to be signed again");
   });
 
   test(`${first} calls that are all signed first keep that order while they are on their way, unasked`, async (t) => {
@@ -926,32 +934,36 @@ for (const [name, foreign] of Object.entries<(unsigned: Submission, key: Key) =>
     return copy;
   },
 })) {
-  test(`nothing is sent past ${name} once it is given up, until it is saved or has expired`, async (t) => {
-    let saves = false;
-    const { key, sign, send, errors, pass } = hoarded(t, { treat: () => (saves ? undefined : "swallow") });
-    await send(foreign(sign(""), key).forOthers());
-    const first = foreign(sign(""), key);
-    assert.ok((await send(first)).length > 0);
-    for (const later of [foreign(sign(""), key), sign("plain")]) {
-      assert.deepEqual([(await send(later)).length, errors.get(later.id)?.code], [0, "out_of_order"]);
-    }
-    saves = true;
-    await send(first);
-    saves = false;
-    assert.ok((await send(foreign(sign(""), key))).length > 0);
-    await pass(120_000);
-    assert.ok((await send(sign("plain"))).length > 0);
+  test(`${name} without a position holds up later calls until it is given up, and its error says so`, async (t) => {
+    const gateway: Gateway = { treat: () => "sender_overload", retryAfterMs: 3_600_000, tripMs: 200 };
+    const { key, sign, sendBuilt, errors, hoard, within } = hoarded(t, gateway);
+    const [first, behind, next] = [foreign(sign(""), key), sign("plain"), sign("plain")];
+    await within(Promise.all([sendBuilt(first).end, sendBuilt(behind).end]), 1_000);
+    assert.deepEqual([errors.get(first.id)?.code, errors.get(first.id)?.unordered], ["sender_overload", true]);
+    assert.deepEqual(
+      [errors.get(behind.id)?.code, errors.get(behind.id)?.refused, hoard.length],
+      ["out_of_order", true, 1],
+    );
+    await within(sendBuilt(next).end, 1_000);
+    assert.deepEqual([errors.get(next.id)?.code, errors.get(next.id)?.unordered], ["sender_overload", false]);
   });
 }
 
+/** Bytes in a lane of another process. */
+function inForeignLane(unsigned: Submission, key: Key, lane: bigint): Uint8Array {
+  const { header, legs } = unsigned.body;
+  const signature = key.sign(wire.inLane(unsigned.id, lane, 5));
+  return encode(wire.submission, { header, legs: legs.map((leg) => ({ ...leg, lane, number: 5, signature })) });
+}
+
 for (const code of ["sender_overload", "bad_signature"]) {
-  test(`nothing is sent past bytes that a liar has declined as ${code}, unless they can never run`, async (t) => {
-    let lies = true;
-    const { key, sign, send, errors, pass } = hoarded(t, {
+  test(`bytes that a liar has declined as ${code} cannot run late, and lock out only other bytes`, async (t) => {
+    let [lies, lanes] = [true, 0n];
+    const { key, sign, send, errors, pass, place } = hoarded(t, {
       treat: () => (lies ? code : undefined),
       retryAfterMs: 3_600_000,
     });
-    const foreign = (times = {}) => sign("", times).sign(key).forOthers().toBytes();
+    const foreign = (times = {}) => inForeignLane(sign("", times), key, ++lanes);
     const decline = async (bytes: Uint8Array, as = code) => {
       const copy = Submission.parse(fake.network, bytes);
       lies = true;
@@ -960,7 +972,7 @@ for (const code of ["sender_overload", "bad_signature"]) {
       lies = false;
     };
     const endOfNext = async () => {
-      const later = sign("plain");
+      const later = Submission.parse(fake.network, foreign());
       return (await send(later)).length > 0 ? "sent" : errors.get(later.id)?.code;
     };
     const first = foreign();
@@ -969,7 +981,11 @@ for (const code of ["sender_overload", "bad_signature"]) {
     await send(Submission.parse(fake.network, first));
     assert.equal(await endOfNext(), "sent");
 
-    await decline(foreign());
+    const kept = foreign();
+    await decline(kept);
+    for (const way of Object.keys(signings))
+      assert.ok((await send(sign(way))).length > 0, `a ${way} call is locked out`);
+    assert.equal(place(kept), false);
     await pass(121_000);
     const forged = decode(wire.submission, foreign());
     forged.legs[0]?.signature.fill(1);
@@ -1013,23 +1029,20 @@ test("a call whose time is up is not sent", async (t) => {
 });
 
 // A liar may have kept the declined bytes, and the client cannot move a parsed copy to their lane.
-test("a declined call holds up no copy of bytes that were taken before it was sent", async (t) => {
+test("a declined call holds up only copies of bytes that were taken before it was sent, and forOthers frees those", async (t) => {
   let declines = true;
-  const { sign, send, errors } = hoarded(t, {
+  const { sign, send, errors, place } = hoarded(t, {
     treat: () => (declines ? "sender_overload" : undefined),
     retryAfterMs: 3_600_000,
   });
   const copy = () => Submission.parse(fake.network, sign("plain").toBytes());
   const [first, second] = [copy(), copy()];
-  await send(first);
+  const kept = await send(first);
   assert.equal(errors.get(first.id)?.code, "sender_overload");
   declines = false;
-  await send(second);
-  assert.equal(errors.get(second.id)?.code, "out_of_order", "this is no longer a known issue");
-  const third = copy();
-  await send(third);
-  assert.equal(errors.get(third.id)?.code, "out_of_order", "new bytes are no longer a known issue");
-  t.todo("expected failure: the copy was not sent, nor was one of bytes that were taken afterwards");
+  assert.deepEqual([(await send(second)).length, errors.get(second.id)?.code], [0, "out_of_order"]);
+  assert.ok(place(await send(second.forOthers())));
+  assert.deepEqual([place(await send(copy())), place(kept)], [true, false]);
 });
 
 test("a burst from a fast clock is not overtaken", async (t) => {
@@ -1061,11 +1074,14 @@ test("a call does not pass one for which the client has to learn a chain", async
 
 test("calls that are open at once through a program's own transport keep their order", async (t) => {
   const s = sender(t, {});
-  const [got, saves] = [[] as string[], [] as (() => void)[]];
+  const [got, saves, copies] = [[] as string[], [] as (() => void)[], [] as Uint8Array[]];
   const client = fake.dial({
     async *follow({ submission }) {
       const id = wire.header.digest(decode(wire.submission, submission).header);
-      if (!got.includes(id)) got.push(id);
+      if (!got.includes(id)) {
+        got.push(id);
+        copies.push(submission);
+      }
       await new Promise<void>((resolve) => saves.push(resolve));
       yield { progress: { id, stage: Stage.SAVED, place: { slot: BigInt(fake.place.slot), batch: fake.place.batch } } };
       await new Promise<never>(() => undefined);
@@ -1081,12 +1097,79 @@ test("calls that are open at once through a program's own transport keep their o
   };
   const [earlier, later] = [await send(), await send()];
   assert.deepEqual(got, [earlier]);
-  const proofs: ((holds: boolean) => void)[] = [];
-  t.mock.method(Endings.prototype, "provesSaved", () => new Promise((resolve) => proofs.push(resolve)));
   for (const save of saves) save();
   await s.pass(500);
-  assert.deepEqual(got, [earlier]);
-  for (const prove of proofs) prove(true);
-  await s.pass(500);
   assert.deepEqual(got, [earlier, later]);
+  assertEachKeepsOutTheEarlier(copies);
 });
+
+for (let seed = 1; seed <= 40; seed++) {
+  test(`calls of every kind keep their order, lock nobody out and end truly, seed ${seed}`, async (t) => {
+    let state = seed * 7_919;
+    const draw = (below: number) => (state = (state * 48_271) % 2_147_483_647) % below;
+    const treat = () => [undefined, undefined, "swallow", "sender_overload"][draw(4)];
+    const { key, sendBuilt, pass, hoard, errors, saved, overtaken, within, prompt } = hoarded(t, {
+      treat,
+      keepsLines: true,
+      retryAfterMs: 3_600_000,
+    });
+    const sign = () => {
+      const chains = [[1], [2], [1, 2]][draw(3)] ?? [];
+      const times = {
+        notBefore: new Date(Date.now() - draw(50) * 1000),
+        expiry: new Date(Date.now() + 30_000 + 270_000 * draw(2)),
+      };
+      const built = Submission.build(fake.network, { legs: chains.map((chain) => legOf(key, chain)), ...times });
+      const way = ["plain", "stored", "prompt", "parsed"][draw(4)] ?? "";
+      while (built.unsigned.length > 0) (signings[way] ?? signings.prompt)?.(built, key);
+      return { way, submission: way === "parsed" ? Submission.parse(fake.network, built.toBytes()) : built };
+    };
+    const [signed, order, open] = [[sign()], [] as string[], [] as { stop: AbortController; end: Promise<unknown> }[]];
+    const giveUp = () =>
+      open.splice(0).map(({ stop, end }) => {
+        stop.abort();
+        return end;
+      });
+    const hasLeft = (id: string) => hoard.some((bytes) => Submission.parse(fake.network, bytes).id === id);
+    const send = (submission: Submission) => {
+      const stop = new AbortController();
+      errors.delete(submission.id);
+      open.push({ stop, end: sendBuilt(submission, stop.signal).end });
+      order.push(submission.id);
+    };
+    for (let step = 0; step < 20; step++) {
+      signed.push(sign());
+      const [{ way, submission } = assert.fail()] = signed.splice(draw(signed.length), 1);
+      send(submission);
+      await pass(10 * draw(4));
+      if (draw(3) > 0) continue;
+      await within(Promise.all(giveUp()), 100);
+      if (errors.get(submission.id)?.code !== "out_of_order" || way === "parsed") continue;
+      assert.equal(way, "prompt", "a key was refused");
+      while (submission.unsigned.length > 0) prompt(submission);
+      send(submission);
+      await pass(50);
+      assert.ok(hasLeft(submission.id), "a new signature has not cured it");
+    }
+    await within(Promise.all(giveUp()), 100);
+    await pass(50);
+
+    for (const [id, { code, refused }] of errors) if (refused || code === "out_of_order") assert.ok(!hasLeft(id), code);
+    // What a gateway has kept must be kept out by all that left later. One that is in the log cannot run late.
+    const sent = hoard.map((bytes) => Submission.parse(fake.network, bytes));
+    for (const [i, later] of sent.entries()) {
+      for (const earlier of sent.slice(0, i)) {
+        if (earlier.id === later.id || saved.has(earlier.id) || overtaken.has(earlier.id)) continue;
+        for (const chain of later.chains.filter((name) => earlier.chains.includes(name))) {
+          assert.ok(order.lastIndexOf(earlier.id) < order.lastIndexOf(later.id));
+          const on = ({ header, body, chains }: Submission) =>
+            encode(wire.submission, {
+              header: { ...header, legs: header.legs.slice(0, 1) },
+              legs: [body.legs[chains.indexOf(chain)] ?? assert.fail()],
+            });
+          assertEachKeepsOutTheEarlier([on(earlier), on(later)]);
+        }
+      }
+    }
+  });
+}

@@ -19,7 +19,7 @@ import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { GatewayService, RefusalSchema } from "../src/gen/harborline/v1/gateway_pb.js";
-import { Client, type Draft, type Outcome, HarborlineError, Key, type Network } from "../src/index.js";
+import { Client, type Draft, type Outcome, HarborlineError, Key, type Network, type Submission } from "../src/index.js";
 import { bridge, serve } from "./bridge.js";
 
 export { serve };
@@ -152,3 +152,11 @@ export function serveMethods(t: TestContext, network: Network, methods: Partial<
 
 /** Adds the zero that says "no takeback" to a cursor of the frozen vectors, which were written before there was one. */
 export const marked = (cursor = ""): string => cursor.replace(/^(\d+)\.?/, "$1.0");
+
+/** Ends a call just after its first attempt has begun. Its bytes have not left by then, but the client must assume that they have. */
+export async function giveUp(client: Client, submission: Submission): Promise<void> {
+  const stop = new AbortController();
+  const end = client.submit(submission, stop);
+  stop.abort();
+  await assert.rejects(end, { name: "AbortError" });
+}

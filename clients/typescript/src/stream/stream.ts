@@ -1,7 +1,7 @@
 // A gateway's stream. It connects when it has a request, and turns each request's news into its reports.
 
 import type { ProvisionalLeg } from "../answers.js";
-import type { Answer, Arrival, Carrier, Life, Report, Watch } from "../carrier.js";
+import type { Answer, Arrival, Carrier, Life, Outgoing, Report, Watch } from "../carrier.js";
 import { fromRefusal, type HarborlineError, messageOf, OutOfTurn, Unsent, unverified } from "../errors.js";
 import { fromJsonBytes } from "../json.js";
 import { backoffMs } from "../overload.js";
@@ -9,7 +9,6 @@ import type { ReplyWait } from "../patience.js";
 import { maxReplyBytes } from "../platform/platform.js";
 import { showCursor } from "../proof/cursor.js";
 import { showPlace, showReason } from "../proof/show.js";
-import type { Submission } from "../submission.js";
 import { isPrivate, keyInTheClear } from "../transport.js";
 import { type Ask, Connection, type ConnectionEvents, type News, unreachable } from "./connection.js";
 import { modes, type Read, type Refusal, weightOf } from "./frames.js";
@@ -31,7 +30,7 @@ export class Stream implements Carrier {
     private readonly calls: Pick<Carrier, "read">,
   ) {}
 
-  follow(submission: Submission, provisional: boolean, life: Life): () => Promise<Report> {
+  follow(submission: Outgoing, provisional: boolean, life: Life): () => Promise<Report> {
     const inbox = new Inbox<Report>();
     // Each stage is passed on once, so that a gateway cannot fill the inbox.
     let saved = false;

@@ -10,7 +10,7 @@ import type { Page } from "playwright-core";
 
 import { changeKeys, ethereumAccount, Key, type Leg } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
-import { type LocalNetwork, payTwice } from "../support.js";
+import { giveUp, type LocalNetwork, payTwice } from "../support.js";
 
 export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, dir }: LocalNetwork): void {
   const browse = (
@@ -420,7 +420,7 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     const sender = Key.generate();
     const build = () => client.build({ legs: [{ chain: "points", method: "send" }] }, sender);
     const first = build();
-    await assert.rejects(client.submit(first, { signal: AbortSignal.abort() }));
+    await giveUp(client, first);
     await client.submit(build());
     await search(page, (await client.submit(first)).id);
     await shows(".banner.bad", /^points had already placed a call that was sent later/);

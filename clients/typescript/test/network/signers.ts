@@ -7,7 +7,7 @@ import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
 import { changeKeys, ethereumAccount, Key, type KeyChange, passkeyAccount, type Submission } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
-import { balances, type LocalNetwork, serve } from "../support.js";
+import { giveUp, balances, type LocalNetwork, serve } from "../support.js";
 
 /** Makes a passkey in a browser. */
 async function newPasskey(t: TestContext) {
@@ -87,7 +87,7 @@ export function testSigners({ client, alice }: LocalNetwork): void {
       await fund(account);
       const signed = () => sign(client.build({ legs: [pay("points", account, alice.account, 1)] }));
       const first = await signed();
-      await assert.rejects(client.submit(first, { signal: AbortSignal.abort() }));
+      await giveUp(client, first);
       assert.ok((await client.submit(await signed())).committed);
       assert.equal((await client.submit(first)).reason.cause, "overtaken");
     });

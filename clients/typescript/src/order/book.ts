@@ -1,0 +1,278 @@
+import { type Call, type Leg, type LineKey, nameOf, type State } from "./call.js";
+import { Line } from "./line.js";
+import { isSame, type Life, type Position, raised, rankOf } from "./position.js";
+import { isDue, lowest, type Need, noNeed, positionsOf, type Step, stepOf, steps } from "./rule.js";
+
+export type Verdict<C, Q> =
+  | { step: "leave" | "wait" | "prove" }
+  | { step: "sign"; at: Position[] } // the lowest for each leg
+  | { step: "refuse"; cured: Leg<C, Q>[] }; // those that need a new signature
+
+/** Has the lines of one client. Its methods are the events of a call's life. */
+export class Book<C, Q> {
+  readonly #lines = new Map<string, Line<C, Q>>();
+  /** The last call of each id that has an ordered leg. */
+  readonly #byId = new Map<string, Call<C, Q>>();
+  /** The abandoned calls, in the order of their ends. */
+  readonly #gone = new Set<Call<C, Q>>();
+  /** What expires before this can no longer be ordered. */
+  #past = 0;
+
+  /** How many lines have calls. */
+  get size(): number {
+    return this.#lines.size;
+  }
+
+  /** It has a use for expire. */
+  get remembers(): boolean {
+    return this.#gone.size > 0;
+  }
+
+  lineOf({ name }: Leg<C, Q>): Line<C, Q> | undefined {
+    return this.#lines.get(name);
+  }
+
+  /** Yields the calls of an id that have left and not ended, the last first. */
+  *sendings(id: string): Generator<Call<C, Q>> {
+    for (let call = this.#byId.get(id); call; call = call.twin) if (!call.isUnsent) yield call;
+  }
+
+  /** Says whether a call may leave, and at which positions. Only one that has not left is ever signed again or refused. */
+  next(call: Call<C, Q>): Verdict<C, Q> {
+    if (call.state !== "waiting") return { step: call.state === "signing" ? "wait" : "leave" };
+    const each = call.legs.map((leg): Step => {
+      const line = leg.line as Line<C, Q>;
+      this.#expireIn(line);
+      const step = stepOf(leg, line);
+      if (step === "leave" || !line.isStale || !isDue(leg)) return step;
+      line.recount();
+      return stepOf(leg, line);
+    });
+    const step = steps.findLast((step) => each.includes(step)) ?? "leave";
+    if (step !== "sign" && step !== "refuse") return { step };
+    const legs = call.legs.filter((_, i) => each[i] === step);
+    if (step === "sign") return { step, at: positionsOf(call, legs) };
+    return { step, cured: legs.filter(({ way, isStranded }) => way === "prompt" && !isStranded) };
+  }
+
+  /** Yields the calls whose proofs a waiting one may be waiting for. One may come twice. */
+  *claims({ legs }: Call<C, Q>): Generator<Call<C, Q>> {
+    for (const { line, way } of legs) {
+      if (!line?.claimed || way === "unordered") continue;
+      for (const { isOpen, call } of line.pastQueue()) if (isOpen && call.isClaimed) yield call;
+    }
+  }
+
+  /** Answers for a call with a given life, which has yet to join. */
+  need(key: LineKey, life: Life): Need {
+    const line = this.#lines.get(nameOf(key));
+    if (!line) return noNeed;
+    this.#expireIn(line);
+    line.recount();
+    return { at: lowest(line, line.head && line.last, life), isBound: line.hasLoose };
+  }
+
+  /**
+   * Reports whether a call that has yet to join can keep positions that were signed earlier. If they have left before, they must
+   * still be the highest of their lines. Otherwise they must need no proof.
+   */
+  fits({ id, legs, life }: Call<C, Q>, wasSent: boolean): boolean {
+    return legs.every((leg) => {
+      if (leg.way !== "key" && leg.way !== "device") return true;
+      const [{ at }, need, first] = [leg, this.need(leg, life).at, leg.original(this.#byId.get(id))];
+      if (!first) return !wasSent && (!need.lane || (need.lane === at.lane && isSame(raised(at, need.number), at)));
+      const top = first.line?.top ?? 0;
+      return first.isOpen && need.lane === at.lane && rankOf(need) <= rankOf(at) + 1 && top <= rankOf(at);
+    });
+  }
+
+  /** Puts a call at the end of its queues. */
+  join(call: Call<C, Q>): void {
+    if (call.isOrdered) {
+      call.twin = this.#byId.get(call.id);
+      this.#byId.set(call.id, call);
+    }
+    for (const leg of call.legs) {
+      if (call.twin && !call.twin.isOrdered) leg.way = "unordered"; // its id is settled
+      leg.line = this.#lines.get(leg.name);
+      if (!leg.line) this.#lines.set(leg.name, (leg.line = new Line()));
+      leg.line.place(leg);
+      leg.isClear = leg.line.looseAwaited.areKeptOutBy(leg.at, call.life);
+    }
+  }
+
+  /** Gives a waiting call the positions at which it is being signed again. Then comes signed. */
+  resign(call: Call<C, Q>, at: Position[]): void {
+    call.state = "signing";
+    call.legs.forEach((leg, i) => {
+      [leg.at, leg.passed] = [at[i] ?? leg.at, false];
+      leg.isClear = leg.line?.looseAwaited.areKeptOutBy(leg.at, call.life) ?? true;
+    });
+  }
+
+  signed(call: Call<C, Q>): void {
+    call.state = "waiting";
+  }
+
+  /** Follows the verdict "leave" for a waiting call. */
+  depart(call: Call<C, Q>): void {
+    call.state = "sent";
+    for (const leg of call.legs) {
+      const { line, at } = leg;
+      // A repeat adds nothing to an original that cannot run late, and its line may be in another lane by now.
+      if (!line || leg.way === "unordered" || leg.original(call.twin)?.isOpen === false) continue;
+      if (!at.lane && call.isAwaited) continue;
+      if (at.lane) {
+        line.top = Math.max(at.lane === line.lane ? line.top : 0, rankOf(at));
+        line.lane = at.lane;
+      }
+      leg.isOpen = true;
+      line.count(leg);
+    }
+  }
+
+  /** Lets later calls pass a sent one. */
+  setAside(call: Call<C, Q>): void {
+    this.#move(call, "aside");
+  }
+
+  /** Returns a call from there to its queues, which must be empty. */
+  rejoin(call: Call<C, Q>): void {
+    this.#move(call, "sent");
+  }
+
+  /** Takes a gateway's word that a call is saved. */
+  claim(call: Call<C, Q>): void {
+    if (call.state === "sent" || call.state === "aside") this.#move(call, "claimed");
+  }
+
+  /** Takes the log's word on a claim. */
+  prove(call: Call<C, Q>, isSaved: boolean): void {
+    if (isSaved && call.isClaimed) {
+      this.settle(call.id);
+      if (call.state === "claimed") this.#move(call, "proven");
+    } else if (call.state === "abandonedClaimed") {
+      this.#move(call, "abandoned");
+    }
+  }
+
+  /** Ends a call without an outcome, after a gateway may have got its bytes. A decline is such an end. */
+  abandon(call: Call<C, Q>): void {
+    if (!call.isOrdered || call.state === "ended") {
+      this.end(call);
+      return;
+    }
+    // It stands for the same bytes of earlier calls, so that a program which tries again and again takes no more room.
+    const repeated: Call<C, Q>[] = [];
+    const isCovered = ({ isOpen, at }: Leg<C, Q>, i: number) =>
+      !isOpen || (call.legs[i]?.isOpen && isSame(call.legs[i].at, at));
+    for (let twin = call.twin; twin; twin = twin.twin) {
+      if (twin.state === "abandoned" && twin.isAwaited === call.isAwaited && twin.legs.every(isCovered))
+        repeated.push(twin);
+    }
+    this.#gone.add(call);
+    this.#move(call, call.state === "claimed" ? "abandonedClaimed" : "abandoned");
+    for (const leg of call.legs) {
+      if (!leg.isOpen || leg.at.lane) continue;
+      // No position keeps it out, and its error says so. But the calls that wait now were made before that error.
+      for (let later = leg.line?.head; later; later = later.next) later.isStranded = later.call.isUnsent;
+      this.#release(leg);
+    }
+    this.#endIfHarmless(call);
+    for (const twin of repeated) this.end(twin);
+  }
+
+  /** Takes out a call that never left the client, or whose id is settled. */
+  end(call: Call<C, Q>): void {
+    if (call.state === "ended") return;
+    this.#move(call, "ended");
+    this.#gone.delete(call);
+    const last = this.#byId.get(call.id);
+    if (last === call && call.twin) this.#byId.set(call.id, call.twin);
+    else if (last === call) this.#byId.delete(call.id);
+    else for (let later = last; later; later = later.twin) if (later.twin === call) later.twin = call.twin;
+  }
+
+  /** Is for an id that is in the log or has expired. None of its calls can run late, whatever their positions. */
+  settle(id: string): void {
+    for (let call = this.#byId.get(id); call; call = call.twin) {
+      for (const leg of call.legs) {
+        leg.way = "unordered";
+        this.#release(leg);
+      }
+      this.#endIfHarmless(call);
+    }
+  }
+
+  /**
+   * Frees a call's lines of the loose calls that it keeps out. It comes after settle, and only if the commit is known to be of
+   * these very positions. An abort is not enough, since a chain that lacks room does not remember the number.
+   */
+  commit({ legs, life }: Call<C, Q>): void {
+    for (const { name, at } of legs) {
+      const line = this.#lines.get(name);
+      if (!line?.hasLoose || line.lane !== at.lane) continue;
+      line.recount();
+      if (line.loose.areKeptOutBy(at, life) && line.looseAwaited.areKeptOutBy(at, life)) this.#releaseLoose(line);
+    }
+  }
+
+  /** Takes a time that the log has surely passed, and forgets abandoned calls that expired before it. */
+  expire(past: number): void {
+    this.#past = past;
+    for (const call of this.#gone) {
+      if (call.life.expiry >= past) break;
+      this.end(call);
+    }
+  }
+
+  /** Does that for a line whose loose calls have all expired, which may have ended after a longer-lived call. */
+  #expireIn(line: Line<C, Q>): void {
+    if (line.hasLoose && Math.max(line.loose.expiry, line.looseAwaited.expiry) < this.#past) this.#releaseLoose(line);
+  }
+
+  #releaseLoose(line: Line<C, Q>): void {
+    for (const leg of line.pastQueue()) {
+      const tally = line.tallyOf(leg);
+      if (tally !== line.loose && tally !== line.looseAwaited) continue;
+      this.#release(leg);
+      this.#endIfHarmless(leg.call);
+    }
+  }
+
+  /** Is for a leg that cannot run late. */
+  #release(leg: Leg<C, Q>): void {
+    if (!leg.isOpen) return;
+    leg.line?.uncount(leg);
+    leg.isOpen = false;
+    if (leg.call.isQueued || leg.call.state === "aside") return;
+    leg.line?.unlink(leg);
+    this.#leave(leg);
+  }
+
+  #endIfHarmless(call: Call<C, Q>): void {
+    if (call.isAbandoned && !call.legs.some(({ isOpen }) => isOpen)) this.end(call);
+  }
+
+  /** Follows the unlinking of a leg that does not come back. */
+  #leave(leg: Leg<C, Q>): void {
+    if (!leg.line?.first) this.#lines.delete(leg.name);
+    leg.line = undefined;
+  }
+
+  /** Takes a call to a state that has another place in its lines, or none. */
+  #move(call: Call<C, Q>, state: State): void {
+    for (const leg of call.legs) {
+      leg.line?.unlink(leg);
+      if (leg.isOpen) leg.line?.uncount(leg);
+    }
+    call.state = state;
+    for (const leg of call.legs) {
+      leg.isOpen &&= state !== "proven" && state !== "ended";
+      if (!leg.line) continue;
+      if (leg.isOpen || call.isQueued || state === "aside") leg.line.place(leg);
+      else this.#leave(leg);
+      if (leg.isOpen) leg.line.count(leg);
+    }
+  }
+}
