@@ -60,7 +60,7 @@ type Options struct {
 type Client struct {
 	network     *Network
 	options     Options
-	sender      *sender
+	signers     signerLocks
 	dispatcher  *dispatcher
 	statusReads singleflight.Group
 	inquiries   chan struct{} // holds one for each that is being made
@@ -109,17 +109,18 @@ func New(n *Network, options Options) (*Client, error) {
 	if len(options.Chains) > 0 {
 		n = n.LimitedTo(options.Chains)
 	}
-	c := &Client{network: n, options: options, sender: &sender{lane: lane{first: NewLane()}}}
+	c := &Client{network: n, options: options}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.dispatcher = newDispatcher(n, &c.options)
 	c.dispatcher.spares.forRead, c.dispatcher.readAhead = c.readAsSpare, c.readAhead
-	c.dispatcher.checkReceipt, c.dispatcher.checkClaim = c.checkReceipt, c.checkClaim
+	c.dispatcher.checkClaim = c.checkClaim
 	c.dispatcher.inquire, c.inquiries = c.inquire, make(chan struct{}, maxInquiries)
 	c.registry = &registry{network: n, allowFor: c.dispatcher.allowFor, learnt: c.followGateways}
 	c.caller = &caller{ctx: c.ctx, dispatcher: c.dispatcher, registry: c.registry}
 	c.verifier = newVerifier(n, c.caller)
 	c.registry.verifier, c.verifier.history = c.verifier, c.History
 	c.followGateways()
+	dispatchers.Store(c.dispatcher, nil)
 	c.running.Go(c.keepTime)
 	c.running.Go(c.followLogTime)
 	return c, nil
@@ -147,7 +148,6 @@ func (c *Client) Network() *Network { return c.network }
 
 // Close ends all that is pending with CodeClosed. A callback must not call it.
 func (c *Client) Close() error {
-	c.sender.closed.Store(true)
 	c.dispatcher.close()
 	c.stop()
 	c.running.Wait()

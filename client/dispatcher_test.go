@@ -38,7 +38,8 @@ func BenchmarkDispatcher(b *testing.B) {
 		verdicts, tags[i] = verdicts[:0], tags[i][:0]
 		for k := range group {
 			r := &request{submission: &submissions[i*group+k], route: route{home: l}, chainRoom: [2]ChainID{1}}
-			if r.chains = r.chainRoom[:1]; d.admit(r) != nil {
+			r.chains, r.call = r.chainRoom[:1], newSending(r)
+			if _, e := d.admit(r); e != nil {
 				b.Fatal("it was refused")
 			}
 			tags[i] = append(tags[i], r.tag)

@@ -48,18 +48,20 @@ func TestASavedCallGetsItsOutcomeThoughAnEarlierOneIsGivenUpAndItsGatewayDies(t 
 	for _, way := range signings {
 		run(t, way, func(t *testing.T) {
 			q, ended := newQuitter(t), make(chan error, 1)
+			l := newFakeLog(t, shownSlot, shownSlot) // which bears the first call's receipt out
 			var saved atomic.Int64
 			saves := func(m *frame.Reply, tag uint64, s *wire.Submission) {
 				saved.Add(1)
 				q.places(s)
-				callsSaved(place)(m, tag, s)
+				callsSaved(client.Place{Slot: shownSlot})(m, tag, s)
 			}
 			gateways := q.fakes(saves, saves)
-			q.client = dial(t, gateways, client.Options{AllGateways: true})
+			gateways[0].log, gateways[1].log, l.trip = l, l, time.Millisecond
+			q.client, q.key = dial(t, gateways, client.Options{AllGateways: true}), alice
+			require.NoError(t, q.client.See(present()))
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			first := q.sign("plain", client.Draft{})
-			go func() { _, _ = q.client.Submit(ctx, first) }()
+			go func() { _, _ = q.client.Submit(ctx, l.s) }()
 			time.Sleep(20 * time.Millisecond)
 			second := q.sign(way, client.Draft{})
 			require.NoError(t, q.client.Send(second, client.Watch{Final: func(_ *client.Outcome, err error) { ended <- err }}))

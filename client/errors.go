@@ -75,6 +75,8 @@ type Error struct {
 	// Declined says that no gateway took the submission in this call, by their own word. That has no proof: a gateway
 	// that lies, or anyone else who has the bytes, can have it ordered until it expires. It is never set with Refused.
 	Declined bool
+	// Unordered says that the submission can still run after its signer's later ones. See IsUnordered.
+	Unordered bool
 	// Retryable says that the same request may succeed later, best after RetryAfter.
 	Retryable  bool
 	RetryAfter time.Duration

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/order"
 	"harborline.example/harborline/internal/proof"
 	"harborline.example/harborline/internal/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -96,10 +97,10 @@ func ForgetClocks() {
 
 // ForgetOpenCalls lets a test begin as a new process would.
 func ForgetOpenCalls() {
-	for i := range shelves {
-		shelves[i].Lock()
-		shelves[i].series = nil
-		shelves[i].Unlock()
+	for i := range offers {
+		offers[i].Lock()
+		offers[i].Offers = order.Offers{}
+		offers[i].Unlock()
 	}
 }
 

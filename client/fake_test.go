@@ -345,6 +345,7 @@ func (g *fakeGateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResp
 // newFakes must be called within synctest.Test.
 func newFakes(t *testing.T, behaviours ...behaviour) (gateways []*fakeGateway) {
 	t.Cleanup(client.ForgetClocks)
+	client.ForgetOpenCalls()
 	for _, b := range behaviours {
 		g := &fakeGateway{header: present, refusal: func() error { return nil }}
 		g.set(b)

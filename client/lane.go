@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"harborline.example/harborline/internal/order"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -28,36 +29,36 @@ func NewLane() Position {
 // Next returns the position after p. When a lane's numbers are used up, that is in another lane.
 func (p Position) Next() Position { return p.plus(1) }
 
-func (p Position) rank() uint64 { return uint64(p.Number &^ wire.LastingBit) }
-
-// keepsOut reports whether a call at an earlier position aborts once one at p has reached the log.
-func (p Position) keepsOut(earlier Position) bool {
-	return p.Lane != 0 && p.Lane == earlier.Lane && p.rank() > earlier.rank()
-}
+// Lasting returns the same place in the order, which a chain is to remember for the longest life of a submission. Clients do
+// that by themselves. Call it if you keep a lane across processes, and an earlier one left a submission that expires after
+// this one.
+func (p Position) Lasting() Position { return Position(order.Position(p).Lasting()) }
 
 func (p Position) plus(steps uint64) Position {
-	steps += p.rank()
+	steps += uint64(order.Position(p).Rank())
 	return Position{p.Lane + steps/wire.LastingBit, uint32(steps % wire.LastingBit)}
 }
 
 // NextPosition returns a position in the client's lane, after all that it has sent. It is for Submission.SignAt, since
 // Send takes one by itself. Send a signer's submissions in the order of their positions.
-func (c *Client) NextPosition() Position { return c.sender.lane.next() }
+func (c *Client) NextPosition() Position { return Position(c.dispatcher.lane.next()) }
 
-// lane gives out rising positions.
+// lane gives out rising positions. A client has one for all its keys, so that a chain has few lanes to remember.
 type lane struct {
 	first Position
 	used  atomic.Uint64
 }
 
-func (l *lane) next() Position { return l.first.plus(l.used.Add(1)) }
+func (l *lane) next() order.Position { return order.Position(l.first.plus(l.used.Add(1))) }
 
-func (l *lane) has(at Position) bool { return l.first.plus(l.used.Load()).Lane == at.Lane }
+func (l *lane) last() order.Position { return order.Position(l.first.plus(l.used.Load())) }
 
-// skipTo keeps later positions above one that the program has chosen.
-func (l *lane) skipTo(at Position) {
-	if last := l.first.plus(l.used.Load()); last.Lane == at.Lane && last.rank() < at.rank() {
-		l.used.Add(at.rank() - last.rank())
+func (l *lane) has(at order.Position) bool { return l.last().Lane == at.Lane }
+
+// skipTo keeps later positions above one that the lane has not given out.
+func (l *lane) skipTo(at order.Position) {
+	if last := l.last(); last.Lane == at.Lane && last.Rank() < at.Rank() {
+		l.used.Add(uint64(at.Rank() - last.Rank()))
 	}
 }
 
@@ -66,30 +67,36 @@ const signerGroups = 256
 
 func groupOf(signer PublicKey) int { return int(binary.LittleEndian.Uint16(signer[:])) % signerGroups }
 
-// sender is a client's part in its signers' order.
-type sender struct {
-	// lane serves all signers whose series the client begins, so that a chain has few lanes to remember.
-	lane   lane
-	closed atomic.Bool
-	// A signer's lock is held from settling a number until the request is in its lines, so that lines are in the order of numbers.
-	signers [signerGroups]sync.Mutex
-}
+// signerLocks are held from taking a key's number until its call is in its lines, so that lines are in the order of numbers.
+type signerLocks [signerGroups]sync.Mutex
 
 // lock takes the locks of a submission's signers in ascending order, and appends their indexes to held.
-func (c *sender) lock(s *Submission, held []int) []int {
-	for _, key := range s.lineKeys {
-		held = append(held, groupOf(key.signer))
+func (l *signerLocks) lock(s *Submission, held []int) []int {
+	for i := range s.body.Legs {
+		held = append(held, groupOf(s.body.Legs[i].Signer))
 	}
 	slices.Sort(held)
 	held = slices.Compact(held)
 	for _, i := range held {
-		c.signers[i].Lock()
+		l[i].Lock()
 	}
 	return held
 }
 
-func (c *sender) unlock(held []int) {
+func (l *signerLocks) unlock(held []int) {
 	for _, i := range held {
-		c.signers[i].Unlock()
+		l[i].Unlock()
 	}
 }
+
+// checkLife refuses a submission that even a lasting number might not outlast. A gateway could keep it until it is valid.
+func (s *Submission) checkLife() *Error {
+	lifetime := s.network.Params.Lifetime()
+	if s.body.Header.Expiry > wire.TimeOf(Now(s.network)).Add(lifetime+wire.ShortLife-maxLead) {
+		return newError(CodeExpiryTooFar, "the expiry may be at most %v ahead", lifetime)
+	}
+	return nil
+}
+
+// surelyPast returns a time that the log has passed, however far this machine's clock is ahead.
+func surelyPast(n *Network) wire.Time { return wire.TimeOf(Now(n)).Add(-maxLead) }

@@ -131,7 +131,8 @@ func TestACosignerCannotBeMadeToOvertakeItsOwnCalls(t *testing.T) {
 		trap.Legs[0].Lane, trap.Legs[0].Number = 7, math.MaxUint32
 		s := parsed(t, codec.Encode(trap))
 		require.NoError(t, sign(s))
-		require.Zero(t, bodyOf(t, s).Legs[0].Lane)
+		require.NotEqualValues(t, 7, bodyOf(t, s).Legs[0].Lane)
+		require.LessOrEqual(t, bodyOf(t, s).Legs[0].Number, uint32(1))
 	}
 }
 
@@ -220,17 +221,23 @@ func TestADeclinedSubmissionCanBeSentAgainAfterLaterOnesAndRunsOnce(t *testing.T
 	})
 }
 
-func TestBytesThatTheProgramHasSeenAreThoseThatAreSent(t *testing.T) {
+func TestBytesThatTheProgramHasSeenAreThoseThatAreSentIfTheyHaveAPosition(t *testing.T) {
 	for name, sign := range waysToSign {
 		run(t, name, func(t *testing.T) {
 			hoard := make(chan *wire.Submission, 1)
 			c := dial(t, newFakes(t, hoarding(hoard, refuses(client.CodeSenderOverload, time.Second))), client.Options{RetryFor: -1})
 			submission := sign(t, c, 0)
 			stored := slices.Clone(submission.Bytes())
+			own := len(bodyOf(t, submission).Legs) - 1
+			bare := bodyOf(t, submission).Legs[own].Lane == 0
 			for range 2 {
 				_, err := c.Submit(t.Context(), submission)
 				requireDeclined(t, err, client.CodeSenderOverload)
-				require.Equal(t, stored, codec.Encode(<-hoard))
+				sent := <-hoard
+				if require.NotZero(t, sent.Legs[own].Lane); bare { // no later call could keep the stored bytes out
+					stored, bare = submission.Bytes(), false
+				}
+				require.Equal(t, stored, codec.Encode(sent))
 			}
 		})
 	}

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/resolve/idset"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -28,21 +29,16 @@ type sender struct {
 	mu    sync.Mutex
 	sent  []*client.Submission
 	saved []client.ID
-	errs  map[client.ID]error // an abort is errOvertaken
-	marks map[signersLane]uint32
+	errs  map[client.ID]error         // an abort is errOvertaken
+	marks map[wire.ChainID]*idset.Set // as chains keep them
+	log   []client.ID
 	late  map[client.ID]bool
-}
-
-type signersLane struct {
-	chain  wire.ChainID
-	signer client.PublicKey
-	lane   uint64
 }
 
 var errOvertaken = errors.New("overtaken")
 
 func newSender(t *testing.T) *sender {
-	return &sender{T: t, errs: map[client.ID]error{}, marks: map[signersLane]uint32{}, late: map[client.ID]bool{}}
+	return &sender{T: t, errs: map[client.ID]error{}, marks: map[wire.ChainID]*idset.Set{}, late: map[client.ID]bool{}}
 }
 
 func (s *sender) saves(m *frame.Reply, tag uint64, submission *wire.Submission) {
@@ -99,10 +95,18 @@ func (s *sender) places(submission *wire.Submission) bool {
 		if !submission.Header.SignedBy(id, &leg) {
 			s.Errorf("the signature of leg %d does not hold", i)
 		}
-		lane := signersLane{submission.Header.Legs[i].Chain, leg.Signer, leg.Lane}
-		number := leg.Number &^ wire.LastingBit
-		late, s.marks[lane] = late || s.marks[lane] > number, max(s.marks[lane], number)
+		chain, now, until := submission.Header.Legs[i].Chain, wire.TimeOf(time.Now()), submission.Header.Expiry
+		if s.marks[chain] == nil {
+			s.marks[chain] = idset.New()
+		}
+		if s.marks[chain].Forget(now); leg.Number&wire.LastingBit != 0 {
+			until = now.Add(network.Params.Lifetime() + wire.ShortLife)
+		}
+		if leg.Lane != 0 && !s.marks[chain].Advance(idset.LaneOf(leg.Signer, leg.Lane), leg.Number&^wire.LastingBit, now, until) {
+			late = true
+		}
 	}
+	s.log = append(s.log, id)
 	if s.late[id] = late; !late {
 		s.saved = append(s.saved, id)
 	}
@@ -422,6 +426,21 @@ func waitsBehind(t *testing.T, datedAhead bool) (waited time.Duration) {
 
 func TestASubmissionWaitsForNoOtherSignerOrChainNorForOneThatIsNotValidYet(t *testing.T) {
 	require.Less(t, waitsBehind(t, true), 50*time.Millisecond)
+}
+
+// That one has a position, so it must go first.
+func TestASubmissionWaitsForNoneThatOnlyAGatewayCallsNotValidYet(t *testing.T) {
+	require.Less(t, waitsBehind(t, false), 50*time.Millisecond)
+}
+
+func TestAGatewayWhoseClockIsBehindDelaysNoSubmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		c, began := dial(t, newFakes(t, refuses(client.CodeNotYetValid, 30*time.Second), s.saves), client.Options{}), time.Now()
+		s.send(c, "chain-1")
+		s.requireAllInOrder()
+		require.Less(t, time.Since(began), 50*time.Millisecond)
+	})
 }
 
 // A gateway that is frozen saves what it was sent once it thaws.

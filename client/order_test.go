@@ -78,8 +78,7 @@ func (q *quitter) giveUp(s *client.Submission) *wire.Submission {
 	return <-q.hoard
 }
 
-// promptedAgain returns what reaches the gateway of a call that was refused unsent. The second prompt is a bug, which
-// TestAPromptThatWasSignedBeforeACallWasGivenUpIsNotAskedForAgain shows.
+// promptedAgain returns what reaches the gateway of a call that was refused unsent, once it is signed again.
 func (q *quitter) promptedAgain(s *client.Submission, err error) *wire.Submission {
 	requireDeclined(q.T, err, client.CodeOutOfOrder)
 	require.Empty(q, q.hoard)
@@ -119,6 +118,37 @@ func TestCallsThatAreAllSignedFirstHaveTheOrderOfSending(t *testing.T) {
 			}
 			q.requireOrder(q.giveUp(first), follow(second))
 			q.requireOrder(follow(third), follow(passed))
+		})
+	}
+}
+
+func TestAKeysCallsDoNotWaitForEachOtherThoughTheirBytesWereAllTakenFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, ended := newQuitter(t), make(chan error, 2)
+		kept, first, second := q.sign("stored", client.Draft{}), q.sign("stored", client.Draft{}), q.sign("stored", client.Draft{})
+		earlier, later := q.pursue(first, ended), q.pursue(second, ended)
+		require.NotNil(t, later)
+		q.requireOrder(earlier, later)
+		require.True(t, q.places(bodyOf(t, kept)))
+	})
+}
+
+// The client holds a call back only from its own gateways. What keeps the order against other routes is the signed number.
+func TestBytesThatGoToTheLogByAnotherRouteKeepOutOnlyWhatWasSentBeforeTheyWereSigned(t *testing.T) {
+	for _, signedFirst := range []bool{true, false} {
+		run(t, strconv.FormatBool(signedFirst), func(t *testing.T) {
+			q, ended := newQuitter(t), make(chan error, 2)
+			first, second := q.sign("prompt", client.Draft{}), (*client.Submission)(nil)
+			if signedFirst {
+				second = q.sign("prompt", client.Draft{})
+			}
+			earlier := q.pursue(first, ended)
+			if !signedFirst {
+				second = q.sign("prompt", client.Draft{})
+			}
+			require.Equal(t, signedFirst, q.pursue(second, ended) == nil)
+			require.True(t, q.places(bodyOf(t, second)))
+			require.Equal(t, signedFirst, q.places(earlier))
 		})
 	}
 }
@@ -236,7 +266,8 @@ func (q *quitter) requireRefusedUntilResent(first, later *client.Submission) {
 func TestStoredBytesOfASaltedDraftDoNotRunLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQuitter(t)
-		q.requireRefusedUntilResent(q.sign("salted and stored", client.Draft{}), q.sign("plain", client.Draft{}))
+		earlier := q.giveUp(q.sign("salted and stored", client.Draft{}))
+		q.requireOrder(earlier, q.giveUp(q.sign("plain", client.Draft{})))
 	})
 }
 
@@ -318,8 +349,9 @@ func TestACallInAnotherLaneWaitsForThoseOnTheirWay(t *testing.T) {
 		run(t, first, func(t *testing.T) {
 			q, ended := newQuitter(t), make(chan error, 2)
 			q.client = dial(t, newFakes(t, hoarding(q.hoard, swallows)), client.Options{Timeout: 300 * time.Millisecond})
-			earlier := q.pursue(q.sign(first, client.Draft{}), ended)
-			q.sign("prompt", client.Draft{})
+			s := q.sign(first, client.Draft{})
+			q.sign("prompt", client.Draft{}) // which is never sent, and must not be overtaken
+			earlier := q.pursue(s, ended)
 			time.Sleep(100 * time.Millisecond)
 			later := q.sign("prompt", client.Draft{})
 			require.Nil(t, q.pursue(later, ended))
@@ -382,7 +414,11 @@ func TestCallsThatTheClientCannotSignKeepTheOrderOfSending(t *testing.T) {
 	} {
 		run(t, name, func(t *testing.T) {
 			q := newQuitter(t)
-			q.requireRefusedUntilResent(sign(t, q, 1), sign(t, q, 2))
+			if first, second := sign(t, q, 1), sign(t, q, 2); bodyOf(t, first).Legs[0].Lane != 0 {
+				q.requireRefusedUntilResent(first, second)
+			} else {
+				require.True(t, client.IsUnordered(q.try(first)))
+			}
 		})
 		run(t, name+", and both are open at once", func(t *testing.T) {
 			q, ended := newQuitter(t), make(chan error, 2)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/order"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -28,58 +29,35 @@ type passing struct {
 	stopInquiry context.CancelFunc
 }
 
-// keepsOut reports whether an earlier request of a line can never commit once r is saved.
-func (r *request) keepsOut(earlier *request, chain ChainID) bool {
-	if len(r.positions) == 0 || len(earlier.positions) == 0 || r.submission.id == earlier.submission.id {
-		return false
-	}
-	at := r.positions[slices.Index(r.chains, chain)]
-	return at.keepsOutUntil(earlier.positions[slices.Index(earlier.chains, chain)], earlier.submission.body.Header.Expiry, &r.submission.body.Header)
-}
-
-// setAside takes a request that may be ordered out of its lines.
+// setAside takes a request that may be ordered out of its queues.
 func (d *dispatcher) setAside(r *request, now time.Duration) {
-	number := r.number
-	for i := range r.spots {
-		key := r.spots[i].line.key
-		d.aside[key] = append(d.aside[key], r)
-	}
-	d.strays.noteEnd(r, nil)
-	d.leaveLines(r, now)
-	r.formerNumber = number
+	d.leaveQueues(r, now)
+	d.book.SetAside(r.call)
 }
 
-// forgetAside undoes that for a request that ends, or returns to its lines.
-func (d *dispatcher) forgetAside(r *request) {
-	for _, key := range r.submission.lineKeys {
-		d.dropAside(key, func(other *request) bool { return other == r })
-	}
-}
-
-func (d *dispatcher) dropAside(key lineKey, such func(*request) bool) {
-	if rest := slices.DeleteFunc(d.aside[key], such); len(rest) > 0 {
-		d.aside[key] = rest
-	} else {
-		delete(d.aside, key)
+// rejoin returns it to them, once they are empty.
+func (d *dispatcher) rejoin(r *request) {
+	d.book.Rejoin(r.call)
+	r.takeNumber()
+	for _, q := range r.queues {
+		q.sent++
 	}
 }
 
 // notePassed tells the earlier requests of a line that the one at a spot is saved.
 func (d *dispatcher) notePassed(saved *spot, now time.Duration) {
-	key := saved.line.key
-	tell := func(r *request) bool {
-		if !r.keptOut && saved.request.keepsOut(r, key.chain) {
-			if r.passedOn, r.keptOut = key.chain, true; r.link == nil && r.exposed() {
+	tell := func(s *spot) {
+		if r := requestOf(s); !r.keptOut && saved.KeepsOut(s) {
+			if r.passedOn, r.keptOut = s.Chain, true; r.link == nil && r.exposed() {
 				d.schedule(r, now)
 			}
 		}
-		return r.keptOut
 	}
-	for s := saved.prev; s != nil && !s.request.keptOut; s = s.prev {
-		tell(s.request)
+	for s := saved.Before(); s != nil && !requestOf(s).keptOut; s = s.Before() {
+		tell(s)
 	}
-	if len(d.aside) > 0 {
-		d.dropAside(key, tell)
+	for s := range saved.Line().Aside {
+		tell(s)
 	}
 }
 
@@ -89,7 +67,7 @@ func (d *dispatcher) inquires(r *request, now time.Duration) bool {
 		if r.passedOn == 0 || !r.exposed() || r.taken || r.mayGo || r.submission.body.Header.Expiry < wire.TimeOf(Now(d.network)) {
 			return false
 		}
-		if len(r.spots) > 0 {
+		if r.spots() != nil {
 			d.setAside(r, now)
 		}
 		r.stopInquiry = d.inquire(r, r.passedOn, r.keptOut)
@@ -154,10 +132,10 @@ func (d *dispatcher) endInquiry(r *request, keptOut bool, e *Error) {
 		d.failAsPassed(r, r.gaveWay, now)
 	case absent && r.keptOut:
 		d.schedule(r, now)
-	case absent && !d.hasLine(r.submission): // those that went ahead have ended unsaved
-		d.forgetAside(r)
-		r.passing, r.formerNumber = passing{}, 0
-		d.join(r)
+	case absent && d.firstInQueues(r) == 0: // those that went ahead have ended unsaved
+		if r.passing = (passing{}); r.call.State() == order.Aside {
+			d.rejoin(r)
+		}
 		d.schedule(r, now)
 	case absent || (e != nil && !e.final() && (e.Chain == "" || e.shed())):
 		d.schedule(r, now+backoff(r.retries, min(e.RetryAfter, maxRetryAfter)))
@@ -166,15 +144,6 @@ func (d *dispatcher) endInquiry(r *request, keptOut bool, e *Error) {
 		r.mayGo = true
 		d.schedule(r, now)
 	}
-}
-
-func (d *dispatcher) hasLine(s *Submission) bool {
-	for _, key := range s.lineKeys {
-		if d.lines[key] != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // failAsPassed ends a request that is not in the log. Its refusal is nil if none was heard.

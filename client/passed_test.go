@@ -151,3 +151,20 @@ func TestASubmissionThatIsRefusedWhileItMayBeOrderedIsNotOvertaken(t *testing.T)
 		})
 	}
 }
+
+// The later call must not wait for the stopped chain, and nothing takes signed bytes back from a gateway that does not listen. So the
+// bundle must abort.
+func TestABundleThatAFrozenGatewayOrdersBehindALaterCallAbortsAsOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, hoard := newStranded(t), make(chan *wire.Submission, 1)
+		s.failed.set(hoarding(hoard, swallows))
+		s.sendBuilt(s.c, s.bundle)
+		s.pass(s.failed.server.kill)
+		s.requireOnlyPassed(s.bundle, client.CodeChainLagging)
+		require.False(t, s.places(<-hoard))
+		outcome, err := s.c.Submit(t.Context(), s.bundle)
+		require.NoError(t, err)
+		require.Equal(t, client.Overtaken, outcome.Reason.Cause)
+		require.NotContains(t, s.saved, s.bundle.ID())
+	})
+}

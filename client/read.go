@@ -77,7 +77,7 @@ func (c *Client) startRead(options ReadOptions, queries []Query, done func(*Snap
 		return nil, newError(CodeTooLarge, "a read's queries have at most %d bytes in all", maxReadBytes)
 	}
 	r.route = c.dispatcher.fleet().routeFor(r.chains[0], uint16(rand.Uint32()))
-	if e := c.dispatcher.admit(r); e != nil {
+	if _, e := c.dispatcher.admit(r); e != nil {
 		return nil, e
 	}
 	return r, nil

@@ -22,27 +22,26 @@ type request struct {
 	attempt
 	earlier []attempt // that may yet bring the ending or the answer
 	failover
-	placeInLine
+	call *sending // has its state in its signers' order, if it is a submission
+	turn
 	passing
-	receipt
-	positions    []Position // of its legs, if it is sent in order
-	positionRoom [2]Position
-	orders       []signerOrder
-	blocks       bool  // its caller waits for its end
-	placed       bool  // its caller has chosen its gateway
-	wasSent      bool  // in an earlier call
-	resend       bool  // and at the same positions
-	left         bool  // a gateway may have got its bytes in this call
-	mayStray     bool  // it was declined, and is a stray once its call is given up
-	hasPosition  bool  // so a later call could overtake it
-	inOrder      uint8 // a bit for each leg whose sender's order is promised
-	readsAhead   bool
-	finished     bool
-	unanswered   int // attempts that may be ordered, less those that were refused after all
-	overdue      int // attempts that were given up as too slow
-	born         time.Time
-	deadline     time.Duration
-	wantedBy     atomic.Int64 // the deadline of its context, if any, on the same clock
+	// The first word that it is saved.
+	savedBy *link
+	place   Place
+	savedAt time.Duration
+
+	blocks     bool // its caller waits for its end
+	placed     bool // its caller has chosen its gateway
+	wasSent    bool // in an earlier call
+	repeats    bool // by this client, and at the same positions
+	left       bool // a gateway may have got its bytes in this call
+	readsAhead bool
+	finished   bool
+	unanswered int // attempts that may be ordered, less those that were refused after all
+	overdue    int // attempts that were given up as too slow
+	born       time.Time
+	deadline   time.Duration
+	wantedBy   atomic.Int64 // the deadline of its context, if any, on the same clock
 	entry
 
 	// What it ended with.
@@ -87,10 +86,6 @@ func (r *request) tellProvisional(leg int, p Provisional) {
 }
 
 func (r *request) tellEnd() {
-	if r.outcome != nil || (r.submission != nil && CodeOf(r.err) == CodeExpired) {
-		r.submission.ended.Store(true)
-		r.submission.leaveOrder()
-	}
 	// Outcomes prove it even if no gateway said so, but one chain alone can name any place.
 	if o := r.outcome; o != nil && len(o.Legs) == len(r.submission.body.Legs) &&
 		!slices.ContainsFunc(o.Legs, func(leg LegOutcome) bool { return leg.Place != o.Place }) {

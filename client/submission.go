@@ -24,9 +24,9 @@ type Submission struct {
 	calls atomic.Int32
 	// sent is set once a client has sent it, and sentHere until one of its positions changes.
 	sent, sentHere atomic.Bool
-	// ended is set once a call has had its outcome or expiry.
-	ended     atomic.Bool
-	forOthers atomic.Bool
+	forOthers      atomic.Bool
+	// lastClient is the one that has last been given it to send in order.
+	lastClient atomic.Pointer[dispatcher]
 	// lineNumber is that of its last request that joined a client's lines.
 	lineNumber atomic.Uint64
 }
@@ -83,14 +83,23 @@ func (s *Submission) AddSignature(signer PublicKey, signature Signature) error {
 
 // Unsigned lists the signers who have yet to sign.
 func (s *Submission) Unsigned() (signers []PublicKey) {
+	legs := s.unsignedLegs()
 	for i := range s.body.Legs {
-		leg := &s.body.Legs[i]
-		lacks := leg.Signature == (Signature{}) || s.passed.Load()&(1<<i) != 0
-		if lacks && !s.hasKeyOf(leg.Signer) && !slices.Contains(signers, leg.Signer) {
-			signers = append(signers, leg.Signer)
+		if signer := s.body.Legs[i].Signer; legs&(1<<i) != 0 && !slices.Contains(signers, signer) {
+			signers = append(signers, signer)
 		}
 	}
 	return signers
+}
+
+func (s *Submission) unsignedLegs() (legs legSet) {
+	for i := range s.body.Legs {
+		leg := &s.body.Legs[i]
+		if (leg.Signature == Signature{} || s.passed.Load()&(1<<i) != 0) && !s.hasKeyOf(leg.Signer) {
+			legs |= 1 << i
+		}
+	}
+	return legs
 }
 
 // ID names the submission. Signing does not change it.

@@ -77,9 +77,6 @@ func (c *Client) send(r *request, options []SendOption) (*request, error) {
 	return r, err
 }
 
-// maxSignings bounds how often one call asks a device again, since other calls may pass it each time.
-const maxSignings = 8
-
 func (c *Client) start(r *request, options []SendOption) (*request, error) {
 	s := r.submission
 	if s.network.ID != c.network.ID {
@@ -103,56 +100,29 @@ func (c *Client) start(r *request, options []SendOption) (*request, error) {
 			}
 		}
 	}
-	e := c.signAndAdmit(r)
-	for tries := 0; e != nil && e.Code == CodeOutOfOrder && s.Unsigned() == nil && tries < maxSignings; tries++ {
-		if e = s.signAgain(); e == nil {
-			e = c.signAndAdmit(r)
-		}
-	}
-	if e != nil {
+	if e := c.signAndAdmit(r); e != nil {
 		return nil, e
 	}
 	return r, nil
 }
 
-func (c *Client) signAndAdmit(r *request) *Error {
-	s := r.submission
-	defer c.sender.unlock(c.sender.lock(s, make([]int, 0, MaxLegs)))
-	ordered := !r.placed && !s.datedAhead()
-	signed, e := s.bytesToSend(c.sender, ordered, r.blocks)
-	if e != nil {
-		return e
-	}
-	r.signed, r.size, r.hasPosition = signed, len(signed), ordered && s.takesPosition()
-	if r.orders, r.resend = nil, s.sentHere.Load(); ordered {
-		s.noteRequest(r, c.sender)
-	}
-	if r.inOrder != 0 && len(r.orders) == 0 && !r.resend { // once declined, it would stop its signer for all its life
-		if e := s.checkLife(); e != nil {
-			return e
-		}
-	}
-	return c.dispatcher.admit(r)
-}
-
 // Submit sends a submission and waits for its verified final outcome. If ctx ends first, its fate is unknown.
 func (c *Client) Submit(ctx context.Context, s *Submission, options ...SendOption) (*Outcome, error) {
-	var declined []*request
+	var ofSent error // the end of the last try that left this process
 	for began := time.Now(); ; {
 		r := &request{submission: s, blocks: true}
 		outcome, err := wait(ctx, c, func(done func(*Outcome, error)) (*request, error) {
 			r.watch.Final = done
 			return c.send(r, options)
 		})
-		if r.mayStray {
-			declined = append(declined, r)
-		}
 		// What has passed it was sent during this call, and so has no order with it. It can go again from the end of the line.
-		if !isPassed(err) || time.Since(began) >= c.options.RetryFor {
-			if err != nil {
-				s.noteGivenUp()
-				c.dispatcher.noteStrays(declined)
+		if isPassed(err) && time.Since(began) < c.options.RetryFor {
+			if r.left {
+				ofSent = err
 			}
+		} else if ofSent != nil && CodeOf(err) == CodeOutOfOrder { // which would say that it was not sent
+			return nil, ofSent
+		} else {
 			return outcome, err
 		}
 	}

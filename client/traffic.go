@@ -116,10 +116,8 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 			r := l.find(tag, false)
 			if to.saved = append(to.saved, r); r != nil {
 				r.saved, r.taken = true, true
-				d.noteReceipt(r, l, saved.Place, now)
 				r.expose()
-				d.strays.remove(r.submission)
-				d.leaveLines(r, now)
+				d.noteClaim(r, l, saved.Place, now)
 			}
 		}
 	}

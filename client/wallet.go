@@ -1,8 +1,10 @@
 package client
 
 import (
+	"math/bits"
 	"slices"
 
+	"harborline.example/harborline/internal/order"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -96,38 +98,50 @@ func (s *Submission) AddSignaturesOf(other *Submission) error {
 
 // unsignedLegOf returns the position of the first leg of a signer who has yet to sign, or -1.
 func (s *Submission) unsignedLegOf(signer PublicKey) int {
-	if !slices.Contains(s.Unsigned(), signer) {
-		return -1
+	if legs := s.unsignedLegs() & s.legsOf(signer); legs != 0 {
+		return bits.TrailingZeros32(legs)
 	}
-	return slices.IndexFunc(s.body.Legs, func(l wire.Leg) bool { return l.Signer == signer })
+	return -1
 }
 
-// addSignature takes a signature that covers the position that the bytes carry for its signer, its own, or none.
+// addSignature takes one that the program has got from elsewhere.
 func (s *Submission) addSignature(from *wire.Leg) error {
-	if at := s.unsignedLegOf(from.Signer); at >= 0 && s.passed.Load()&(1<<at) == 0 {
-		leg, carried := *from, &s.body.Legs[at]
-		for _, position := range slices.Compact([]Position{{carried.Lane, carried.Number}, {from.Lane, from.Number}, {}}) {
-			leg.Lane, leg.Number = position.Lane, position.Number
-			if s.body.Header.SignedBy(s.id, &leg) {
-				s.abroad.Store(true)
-				if p := s.standingOf(from.Signer); position != p.at { // this process has not chosen it
-					p.setPosition(Position{})
-				}
-				return s.setLegsOf(&leg)
+	legs, err := s.takeSignature(from)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.ownLegs() {
+		if legs&(1<<i) != 0 {
+			s.abroad.Store(true)
+			if s.own[i].prompted = true; s.own[i].at != positionOf(&s.body.Legs[i]) { // this process has not chosen it
+				s.withdraw(from.Signer, s.own[i].at)
+				s.moveTo(1<<i, order.Position{})
 			}
 		}
 	}
-	return newError(CodeBadSignature, "this is not a signature that the submission lacks")
+	return err
 }
 
-// setLegsOf copies a signature, and all that it takes to check it, to each leg of its signer.
-func (s *Submission) setLegsOf(from *wire.Leg) error {
+// takeSignature takes one that covers the position that the bytes carry for its signer, its own, or none. It returns the legs that it serves.
+func (s *Submission) takeSignature(from *wire.Leg) (legSet, error) {
+	if at := s.unsignedLegOf(from.Signer); at >= 0 && s.passed.Load()&(1<<at) == 0 {
+		leg, legs := *from, s.unsignedLegs()&s.legsOf(from.Signer)&^s.passed.Load()
+		for _, position := range slices.Compact([]order.Position{positionOf(&s.body.Legs[at]), positionOf(from), {}}) {
+			if leg.Lane, leg.Number = position.Lane, position.Number; s.body.Header.SignedBy(s.id, &leg) {
+				return legs, s.setLegs(legs, &leg)
+			}
+		}
+	}
+	return 0, newError(CodeBadSignature, "this is not a signature that the submission lacks")
+}
+
+// setLegs copies a signature, and all that it takes to check it, to some legs.
+func (s *Submission) setLegs(legs legSet, from *wire.Leg) error {
 	for i := range s.body.Legs {
-		if leg := &s.body.Legs[i]; leg.Signer == from.Signer {
+		if leg := &s.body.Legs[i]; legs&(1<<i) != 0 {
 			leg.Lane, leg.Number, leg.Assertion, leg.Signature = from.Lane, from.Number, from.Assertion, from.Signature
 		}
 	}
-	s.passed.And(^s.legsOf(from.Signer))
+	s.passed.And(^legs)
 	s.dropSigned()
 	return s.encode()
 }

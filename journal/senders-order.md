@@ -96,3 +96,5 @@ workload, cut to 18 s on 32 cores, which had 8 beside 33,858 refusals. In `full-
 | a call is sent back unless the one before it is still open | far from the gateway, that one is often final by then |
 | the followers get the first one's refusal | a call on a healthy chain would be told that another chain lags |
 | say "waiting" only if the chain lags | this was built. Past capacity clients then still sent copies, which added to the load |
+
+Lanes are no longer lent. [The rebuilt order](order-as-one-state-machine.md) says what took their place.

@@ -216,8 +216,13 @@ func (b *building) send(in *Invocation, s *client.Submission, keys []signer, leg
 	defer func() {
 		ctx, stop := context.WithTimeout(in.ctx, in.timeout)
 		defer stop()
+		open, noted := err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit), true
 		for _, lane := range lanes {
-			lane.release(ctx, err != nil && slices.Contains([]int{exitUnknown, exitDeclined}, failureOf(err).exit))
+			lane.release(ctx, open)
+			noted = noted && lane.noted
+		}
+		if open && !noted {
+			err = fmt.Errorf("%w\nYour cache folder cannot be written, so it can still run after its signer's later commands", err)
 		}
 	}()
 	for _, key := range keys {

@@ -19,7 +19,7 @@ import (
 // A command's submission may be ordered at any time until it has an outcome. It must not run after the signer's next
 // command, so that one goes on in the same lane, which a file in the user's cache remembers. So as not to overtake
 // commands that still run, it leaves once theirs are saved. Positions alone keep the order: a mistake in waiting costs an abort.
-// A command that cannot use the cache takes a new lane.
+// A command that cannot use the cache takes a new lane, and says so if it ends without an outcome.
 
 // lockPause is how long a command sleeps before it tries a lock again.
 const lockPause = 5 * time.Millisecond
@@ -49,6 +49,8 @@ type commandLane struct {
 	ahead []laneCall // the earlier ones on its chains
 	// unsaved is held until the submission is saved or the process ends. It is nil if the cache cannot be used.
 	unsaved *flock.Flock
+	// noted says that the signer's file has it, so that later commands keep it from running late.
+	noted bool
 }
 
 // takeLanes gives a submission a position for each signer, and notes it before it is sent, since the command may be killed.
@@ -106,7 +108,7 @@ func (l *commandLane) join(now time.Time) {
 	l.unsaved = flock.New(l.pathOf(l.At))
 	_, _ = l.unsaved.TryLock() // without it, later commands do not wait
 	kept.Last, kept.Open = l.At, append(kept.Open, l.laneCall)
-	l.write(kept)
+	l.noted = l.write(kept)
 }
 
 func (l *commandLane) pathOf(at client.Position) string {
@@ -176,7 +178,7 @@ func (l *commandLane) read() (kept keptLane) {
 
 // write replaces the file whole, since it speaks for other commands too. It removes the file if it fails, since an old
 // position could get the next command overtaken.
-func (l *commandLane) write(kept keptLane) {
+func (l *commandLane) write(kept keptLane) (written bool) {
 	kept.OpenUntil = time.Time{}
 	for _, c := range kept.Open {
 		if c.Expiry.After(kept.OpenUntil) {
@@ -186,5 +188,7 @@ func (l *commandLane) write(kept keptLane) {
 	text, err := json.Marshal(kept)
 	if next := l.path + ".new"; err != nil || os.WriteFile(next, text, 0o600) != nil || os.Rename(next, l.path) != nil {
 		_ = os.Remove(l.path)
+		return false
 	}
+	return true
 }

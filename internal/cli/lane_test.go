@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,11 +67,38 @@ func requireOvertakenBy(t *testing.T, next string) {
 	var told struct{ Error failure }
 	require.NoError(t, json.Unmarshal([]byte(stdout), &told))
 
+	require.NotContains(t, told.Error.Message, "can still run after")
+
 	net.Kill() // so that no gateway has it
 	localnettest.Start(t, net)
 	u.run(0, next+" --timeout 1m")
 	u.run(exitAborted, "send "+told.Error.File, "overtaken")
 	require.NoError(t, os.Remove(told.Error.File))
+}
+
+func TestACommandThatNoLaterOneCanKeepOutSaysSo(t *testing.T) {
+	u := newUser(t)
+	useOwnCache(t)
+	cache, err := os.UserCacheDir()
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(filepath.Join(cache, "harborline"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(cache, "harborline", "lanes"), nil, 0o600))
+	const pay = "call points transfer to=bob amount=1 --from alice"
+	net := u.startNetwork()
+	u.run(0, pay+" --out signed.json")
+	for _, node := range net.Nodes {
+		if node.ID.Role == wire.RoleStorage {
+			node.Kill()
+		}
+	}
+	for _, command := range []string{pay, "send signed.json"} {
+		code, stdout, _ := u.try(command + " --timeout 1s --json")
+		require.Contains(t, []int{exitUnknown, exitDeclined}, code, stdout)
+		var told struct{ Error failure }
+		require.NoError(t, json.Unmarshal([]byte(stdout), &told))
+		require.Contains(t, told.Error.Message, "can still run after its signer's later")
+		_ = os.Remove(told.Error.File)
+	}
 }
 
 func TestACommandsNumberOutlastsAnEarlierCommandThatIsOpen(t *testing.T) {

@@ -12,7 +12,11 @@ type Book[C, Q any] struct {
 	byID  map[wire.ID]*Call[C, Q] // the last call of each id that has an ordered leg
 	gone  []*Call[C, Q]           // the abandoned calls, in the order of their ends
 	past  wire.Time               // what expires before this can no longer be ordered
+	spare []*Line[C, Q]           // empty lines, since most calls of a client with many signers begin one
 }
+
+// maxSpare is more than the lines that one slot's outcomes empty.
+const maxSpare = 4096
 
 // Line returns nil if a signer has no call on a chain.
 func (b *Book[C, Q]) Line(key LineKey) *Line[C, Q] { return b.lines[key] }
@@ -33,12 +37,12 @@ func (b *Book[C, Q]) Join(c *Call[C, Q]) {
 	if b.lines == nil {
 		b.lines, b.byID = map[LineKey]*Line[C, Q]{}, map[wire.ID]*Call[C, Q]{}
 	}
-	if c.ordered() {
+	if c.Ordered() {
 		c.twin, b.byID[c.ID] = b.byID[c.ID], c
 	}
 	for i := range c.Legs {
 		leg := &c.Legs[i]
-		if leg.call = c; c.twin != nil && !c.twin.ordered() { // its id is settled
+		if leg.call = c; c.twin != nil && !c.twin.Ordered() { // its id is settled
 			leg.Way = Unordered
 		}
 		b.enter(leg)
@@ -48,7 +52,12 @@ func (b *Book[C, Q]) Join(c *Call[C, Q]) {
 
 func (b *Book[C, Q]) enter(leg *Leg[C, Q]) {
 	if leg.line = b.lines[leg.LineKey]; leg.line == nil {
-		leg.line = new(Line[C, Q])
+		if last := len(b.spare) - 1; last >= 0 {
+			leg.line, b.spare = b.spare[last], b.spare[:last]
+			*leg.line = Line[C, Q]{}
+		} else {
+			leg.line = new(Line[C, Q])
+		}
 		b.lines[leg.LineKey] = leg.line
 	}
 	leg.line.place(leg)
@@ -110,13 +119,13 @@ func (b *Book[C, Q]) Prove(c *Call[C, Q], saved bool) {
 			b.move(c, Proven)
 		}
 	case c.state == AbandonedClaimed:
-		b.abandon(c, Abandoned)
+		b.move(c, Abandoned)
 	}
 }
 
 // Abandon ends a call without an outcome, after a gateway may have got its bytes. A decline is such an end.
 func (b *Book[C, Q]) Abandon(c *Call[C, Q]) {
-	if !c.ordered() || c.state == Ended {
+	if !c.Ordered() || c.state == Ended {
 		b.End(c)
 		return
 	}
@@ -127,10 +136,20 @@ func (b *Book[C, Q]) Abandon(c *Call[C, Q]) {
 		}
 	}
 	if b.gone = append(b.gone, c); c.state == Claimed {
-		b.abandon(c, AbandonedClaimed)
+		b.move(c, AbandonedClaimed)
 	} else {
-		b.abandon(c, Abandoned)
+		b.move(c, Abandoned)
 	}
+	for i := range c.Legs {
+		// No position keeps it out, and its error says so. But the calls that wait now were made before that error.
+		if leg := &c.Legs[i]; leg.open && leg.At.Lane == 0 {
+			for later := leg.line.head; later != nil; later = later.next {
+				later.stranded = later.call.state.Unsent()
+			}
+			b.release(leg)
+		}
+	}
+	b.endIfHarmless(c)
 }
 
 func (c *Call[C, Q]) repeats(other *Call[C, Q]) bool {
@@ -140,20 +159,6 @@ func (c *Call[C, Q]) repeats(other *Call[C, Q]) bool {
 		}
 	}
 	return true
-}
-
-func (b *Book[C, Q]) abandon(c *Call[C, Q], state State) {
-	b.move(c, state)
-	for i := range c.Legs {
-		// No position keeps it out, and its error says so. But the calls that wait now were made before that error.
-		if leg := &c.Legs[i]; leg.open && leg.At.Lane == 0 && state == Abandoned {
-			for later := leg.line.head; later != nil; later = later.next {
-				later.stranded = later.call.state.Unsent()
-			}
-			b.release(leg)
-		}
-	}
-	b.endIfHarmless(c)
 }
 
 // End takes out a call that never left the client, or whose id is settled.
@@ -256,16 +261,19 @@ func (b *Book[C, Q]) endIfHarmless(c *Call[C, Q]) {
 // leave follows the unlinking of a leg that does not come back.
 func (b *Book[C, Q]) leave(leg *Leg[C, Q]) {
 	if leg.line.first == nil {
-		delete(b.lines, leg.LineKey)
+		if delete(b.lines, leg.LineKey); len(b.spare) < maxSpare {
+			b.spare = append(b.spare, leg.line)
+		}
 	}
 	leg.line = nil
 }
 
 // move takes a call to a state that has another place in its lines, or none.
 func (b *Book[C, Q]) move(c *Call[C, Q], state State) {
+	sameGroup := c.state == Sent && state == Claimed // the usual case, which then leaves the sums exact
 	for i := range c.Legs {
 		if leg := &c.Legs[i]; leg.line != nil {
-			if leg.line.unlink(leg); leg.open {
+			if leg.line.unlink(leg); leg.open && !sameGroup {
 				leg.line.uncount(leg)
 			}
 		}
@@ -275,6 +283,9 @@ func (b *Book[C, Q]) move(c *Call[C, Q], state State) {
 		leg := &c.Legs[i]
 		switch leg.open = leg.open && state != Proven && state != Ended; {
 		case leg.line == nil:
+		case leg.open && sameGroup:
+			leg.line.place(leg)
+			leg.line.claimed++
 		case leg.open:
 			leg.line.place(leg)
 			leg.line.count(leg)

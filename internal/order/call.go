@@ -127,7 +127,8 @@ func (c *Call[C, Q]) Unprotected() bool {
 	return false
 }
 
-func (c *Call[C, Q]) ordered() bool {
+// Ordered reports whether any of its legs is.
+func (c *Call[C, Q]) Ordered() bool {
 	for i := range c.Legs {
 		if c.Legs[i].Way != Unordered {
 			return true

@@ -82,7 +82,7 @@ func (l *Line[C, Q]) hasLane() bool {
 	return l.hasLoose() || l.groups[pursued].count+l.groups[awaited].count > 0
 }
 
-// count adds an open leg to the sums, and uncount takes it out. Its call's state must not change between the two.
+// count adds an open leg to the sums, and uncount takes it out. Its group must not change between the two.
 func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 	l.groups[leg.group()].add(leg.At, leg.call.Expiry)
 	if leg.call.state.claimed() {
@@ -91,10 +91,11 @@ func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 }
 
 func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
-	t := &l.groups[leg.group()]
+	g := leg.group()
+	t := &l.groups[g]
 	if t.count--; t.count == 0 {
 		*t = tally{}
-	} else if leg.At.Rank() == t.top || leg.call.Expiry == t.expiry {
+	} else if g != awaited && (leg.At.Rank() == t.top || leg.call.Expiry == t.expiry) { // of those only the count matters
 		l.stale = true
 	}
 	if leg.call.state.claimed() {
@@ -105,7 +106,7 @@ func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
 // recount makes the bounds exact.
 func (l *Line[C, Q]) recount() {
 	l.groups, l.claimed, l.stale = [groups]tally{}, 0, false
-	for leg := l.first; leg != nil; leg = leg.next {
+	for leg := l.first; leg != nil && !leg.call.state.Unsent(); leg = leg.next {
 		if leg.open {
 			l.count(leg)
 		}

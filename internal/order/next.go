@@ -112,23 +112,14 @@ func (b *Book[C, Q]) Claims(c *Call[C, Q]) iter.Seq[*Call[C, Q]] {
 func (c *Call[C, Q]) positions(toSign uint32) []Position {
 	at := make([]Position, len(c.Legs))
 	for i := range c.Legs {
-		leg := &c.Legs[i]
-		if at[i] = leg.At; toSign&(1<<i) == 0 {
-			continue
-		}
-		if lowest := leg.line.lowest(leg.Before(), c.Life); lowest.Lane == leg.At.Lane {
-			at[i] = leg.At.Raised(lowest.Number)
-		} else if leg.line.hasLane() {
-			at[i] = leg.line.lowest(nil, c.Life).Raised(lowest.numberIn(leg.line.lane))
+		if at[i] = c.Legs[i].At; toSign&(1<<i) != 0 {
+			at[i] = c.Legs[i].moved()
 		}
 	}
 	for i := range c.Legs {
 		for j := range c.Legs {
-			switch leg := &c.Legs[j]; {
-			case leg.Signer != c.Legs[i].Signer || toSign&(1<<i) == 0:
-			case at[j].Lane == at[i].Lane:
-				at[i] = at[i].Raised(at[j].Number)
-			case toSign&(1<<j) == 0 && !leg.line.hasLane():
+			if c.Legs[i].Signer == c.Legs[j].Signer && toSign&(1<<i) != 0 && at[i].Lane != c.Legs[i].At.Lane &&
+				at[j].Lane != at[i].Lane && !c.Legs[j].line.hasLane() {
 				at[j] = at[i]
 			}
 		}
@@ -141,6 +132,19 @@ func (c *Call[C, Q]) positions(toSign uint32) []Position {
 		}
 	}
 	return at
+}
+
+// moved returns the lowest position for a leg that is signed again. It changes lanes only for loose calls, since a higher number in
+// another lane could overtake what somebody else has signed there.
+func (l *Leg[C, Q]) moved() Position {
+	at, line := l.At, l.line
+	if line.hasLoose() && at.Lane != line.lane {
+		at = Position{Lane: line.lane}
+	}
+	if at.Lane == line.lane {
+		at = at.Raised(line.top).Raised(line.lowest(nil, l.call.Life).Number)
+	}
+	return at.Raised(line.lowest(l.Before(), l.call.Life).numberIn(at.Lane))
 }
 
 func (p Position) numberIn(lane uint64) uint32 {

@@ -123,7 +123,7 @@ func (o *Offers) Shared(signer sig.PublicKey, id wire.ID, lane uint64) bool {
 // Sent follows a leg that has joined a Book. A client's own lane is noted only while it has offers, since its counter does the rest.
 func (o *Offers) Sent(key LineKey, id wire.ID, at Position, expiry wire.Time, ownLane bool, past func() wire.Time) {
 	l := o.lanes[signersLane{key.Signer, at.Lane}]
-	if l == nil && ownLane {
+	if at.Lane == 0 || (l == nil && ownLane) {
 		return
 	} else if l == nil {
 		l = o.lane(signersLane{key.Signer, at.Lane}, past())

@@ -38,4 +38,4 @@ With a timeout beyond the expiry, no transaction was overtaken among 274,000 sub
 **Left.** A frozen or slow gateway that has already batched the bundle, or reads it before the cancel, orders it late. That cannot be prevented unless the later call waits.
 
 **Tests.** `client/passed_test.go`, the same cases in `line.test.ts`, and `TestASubmissionInLineThatIsCancelledWhileItWaitsIsNotOrdered`. The tests that took `overtaken` for right now forbid it.
-`TestABundleIsNotOvertakenThoughAFrozenGatewayOrdersItLate` is expected to fail.
+If the frozen gateway does order the bundle late, it must abort: the later call may not wait for the stopped chain, and the bundle may not run after it. `TestABundleThatAFrozenGatewayOrdersBehindALaterCallAbortsAsOvertaken` asserts that.

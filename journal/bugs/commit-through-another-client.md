@@ -1,4 +1,4 @@
-# A call that had committed through another client still stopped its signer (partly open)
+# A call that had committed through another client still stopped its signer
 
 **Found by** a test of the clients on processes, with no fault.
 
@@ -11,6 +11,6 @@ An id runs at most once, so this is the same proof on which a client drops its o
 
 **Cost.** A pointer for each signer of a stray.
 
-**Still open.** Copies share no stake if this process did not give out their position. A table of all stray ids in the process would cover them, and was not built. Sending the call again through the first client frees its signer.
+**Later.** Copies shared no stake if this process had not given out their position. [The rebuilt order](../order-as-one-state-machine.md) has no stakes: a key follows any call that was given up, so it need not learn of the commit.
 
-**Tests.** `TestACallThatHasCommittedThroughAnotherClientHoldsUpNoOther`. `TestForeignBytesThatHaveCommittedThroughAnotherClientHoldUpNoOther` is expected to fail.
+**Tests.** `TestACallThatHasCommittedThroughAnotherClientHoldsUpNoOther` and `TestForeignBytesThatHaveCommittedThroughAnotherClientHoldUpNoOther`.

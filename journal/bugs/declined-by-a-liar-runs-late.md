@@ -18,4 +18,4 @@ A leg whose signature is false is no stray, or anyone could stop a signer throug
 **Cost.** [An honest decline](honest-decline-stops-a-signer.md) looks the same. A call that cannot keep the declined one out ends as `out_of_order`, until that one is sent again and saved, or is a minute past its expiry.
 So it is if either has no position, or if calls in several lanes were declined at once. Calls that the client signs as it sends are not affected among themselves. `ForOthers` and `verifySaved: false` still opt out.
 
-**Tests.** `client/strays_test.go`, and its twins in `line.test.ts` and `endings.test.ts`.
+**Tests.** `client/given_up_test.go`, and its twins in `line.test.ts` and `endings.test.ts`.

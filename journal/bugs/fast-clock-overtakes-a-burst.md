@@ -8,4 +8,4 @@ These had positions, and came back in any order.
 **Fix.** A call with a position stays in its line. The cost is that its signer's later calls on that chain wait as long as the clock is ahead.
 
 **Tests.** `TestABurstFromAFastClockIsNotOvertaken`, and its twin in `line.test.ts`. The older tests that nothing waits for a call which is not valid yet now date it ahead.
-Their first input is in `TestASubmissionWaitsForNoneThatOnlyAGatewayCallsNotValidYet` and its twin, which are expected to fail.
+Their first input is in `TestASubmissionWaitsForNoneThatOnlyAGatewayCallsNotValidYet`. It passes since the client asks each other gateway at once, and tries the held call again whenever a new one joins behind it.

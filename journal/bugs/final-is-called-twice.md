@@ -4,6 +4,6 @@
 
 **Cause.** The bundle had given way to a later call, which put it in the table `aside`. Being saved cleared the field that said so, so its end did not take it out again. The signer's next saved call then scheduled the ended request.
 
-**Fix.** Leaving the lines takes a request out of that table, and an ended request cannot be scheduled.
+**Fix.** Leaving the lines takes a request out of that table, and an ended request cannot be scheduled. [The rebuilt order](../order-as-one-state-machine.md) then gave each call one state, which rules this kind out.
 
 **Test.** `TestABundleThatGaveWayAndCommittedEndsOnlyOnce`.

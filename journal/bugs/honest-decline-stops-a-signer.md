@@ -1,4 +1,4 @@
-# An honest decline stops a signer on healthy chains (open)
+# An honest decline stopped a signer on healthy chains
 
 **Found by** a test of the clients on processes. It is the cost of [believing no decline](declined-by-a-liar-runs-late.md): the Go cases pass before f8645b48.
 
@@ -31,6 +31,6 @@ The first attempt, in simulated time, with a gateway that saves all and a round 
 | 256 | 1,280 | 10,616 |
 | one call and a device of 20 ms, beside a plain call every 5 ms | 1 | 153, and it fails as `out_of_order` |
 
-What may work is to keep a call's place in the line while its device signs again. A prompt that nobody answers must then not hold up the rest.
+**Fix.** [The rebuilt order](../order-as-one-state-machine.md) keeps all open calls of a signer and chain in one lane, and a call keeps its turn while its device signs again.
 
-**Tests.** These are expected to fail: `TestDeclinedCallsThatWereSignedEarlyHoldUpNoOther`, and "a declined call holds up no copy of bytes that were taken before it was sent" in `line.test.ts`.
+**Tests.** `TestDeclinedCallsThatWereSignedEarlyHoldUpNoOther`, and `TestADeviceSignsEachCallOnceHoweverManyRunAtOnce`.

@@ -4,6 +4,6 @@
 
 **Cause.** The check for calls that have yet to leave went by a field that being saved had cleared.
 
-**Fix.** The check goes by whether the bytes have ever left.
+**Fix.** The check goes by whether the bytes have ever left. [The rebuilt order](../order-as-one-state-machine.md) then gave each call one state, which rules this kind out.
 
 **Test.** `TestASavedCallGetsItsOutcomeThoughAnEarlierOneIsGivenUpAndItsGatewayDies`.

@@ -35,6 +35,9 @@ var lossesFile []byte
 //go:embed eras.toml
 var erasFile []byte
 
+//go:embed order.toml
+var orderFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -69,11 +72,12 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras struct {
+	var file, ahead, losses, eras, order struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
-		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras))
+		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
+		tomlfile.Decode("order.toml", orderFile, &order))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -83,7 +87,10 @@ func Bugs() ([]Bug, error) {
 	for i := range eras.Bugs {
 		eras.Bugs[i].WhyNoWorkload, eras.Bugs[i].firstSeed = "no workload has a disaster", simulate.FirstDisaster
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs), err
+	for i := range order.Bugs {
+		order.Bugs[i].WhyNoWorkload = "the benchmark signs its own positions"
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs), err
 }
 
 // Edits lists all that the bug changes.
