@@ -27,4 +27,4 @@ The losers in the first three rows were reasoned, and not built.
 **Wrong guesses.** Three tests gave a call up with a signal that had already ended. Such a call now never joins a line, so sending it later is a first sending, and commits. They now end it after its first attempt begins.
 The new seeded test failed at 2 of 1,200 seeds at first. In both, the earlier call was in the log as `overtaken`, which the test had taken for a call that could still run.
 
-**What is left.** A signal's reason cannot carry the flag `unordered`. So if a signal ends a call whose signature has no position, only the manual says that it can run late.
+**A signal** rejects a call with the program's own reason. That object now gets the flag `unordered` too, since an error of ours in its place would break programs that look for an `AbortError`.

@@ -264,8 +264,9 @@ export class Sending {
 
   /** Completes the error that it has ended with. If no gateway took it, its next call may sign another position. */
   explain(error: unknown): void {
+    // A signal's reason gets the flag too, since the program has no other word of this call.
+    if (this.#isUnprotected && error instanceof Object) Reflect.set(error, "unordered", true);
     if (!(error instanceof HarborlineError)) return;
-    error.unordered = this.#isUnprotected;
     if (this.#hasLeft && (error.declined || error.isKeptOut)) this.signing.sendings--;
   }
 }

@@ -949,6 +949,20 @@ for (const [name, foreign] of Object.entries<(unsigned: Submission, key: Key) =>
   });
 }
 
+test("a signal's reason says so too, and only of such a call", async (t) => {
+  const { key, sign, send, errors } = hoarded(t);
+  const bare = sign("");
+  const calls = [bare.addSignature(key.account, key.sign(bare.id)), sign("plain")];
+  for (const call of calls) await send(call);
+  assert.deepEqual(
+    calls.map(({ id }) => [errors.get(id)?.name, errors.get(id)?.unordered]),
+    [
+      ["AbortError", true],
+      ["AbortError", undefined],
+    ],
+  );
+});
+
 /** Bytes in a lane of another process. */
 function inForeignLane(unsigned: Submission, key: Key, lane: bigint): Uint8Array {
   const { header, legs } = unsigned.body;

@@ -76,7 +76,7 @@ export class Line<C, Q> {
     if (!this.isStale) return;
     for (const tally of [this.pursued, this.awaited, this.loose, this.looseAwaited, this.bare]) tally.clear();
     [this.claimed, this.isStale] = [0, false];
-    for (let leg = this.first; leg; leg = leg.next) if (leg.isOpen) this.count(leg);
+    for (let leg = this.first; leg && !leg.call.isUnsent; leg = leg.next) if (leg.isOpen) this.count(leg);
   }
 
   /** Links a leg where its call's state belongs. */
