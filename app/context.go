@@ -48,6 +48,7 @@ type View struct {
 	earlier  []Machine
 	readTime bool
 	capsKeys bool // as Invocation.CapsKeys
+	inherits bool // as Invocation.Inherits
 	bounded  bool // by MaxKeysPerCall
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts

@@ -1,16 +1,67 @@
 package app
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 
 	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/quirk"
 )
 
-// countRetirements tells whoever registers a chain whether this one has keys to pass on.
+// ErrClosed refuses the calls of a new chain, until it has the keys that its accounts inherit.
+var ErrClosed = NewError("chain_closed", `the chain waits for its accounts' keys: its owner must run "harborline chain inherit" for it`)
+
+// closed reports whether the chain still waits for its keys.
+func (v *View) closed() bool { return v.inherits && v.getOwn(authority.OpenedKey) == nil }
+
+// countRetirements tells the command line of release 0.5.0 whether this chain has keys to pass on.
 func countRetirements(ctx *Context, _ None) (uint64, error) {
+	if ctx.closed() {
+		return 0, ErrClosed
+	}
 	count, _ := DecodeCounter(ctx.getOwn(authority.RetiredKey(nil)))
 	return count, nil
+}
+
+// takeBequest is the call authority.Inherit. The host has seen that the chain's owner has signed it.
+//
+// On a closed chain nobody has changed keys yet, so it replaces what an unfinished list has left. On an open one it passes over
+// each account that has an entry.
+func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
+	count := uint64(len(b.Heirs))
+	if ctx.evm.ChainID != 0 {
+		return None{}, errNoKeysOnEVM
+	} else if count > authority.MaxHeirs || b.Before > b.Total || count > b.Total-b.Before {
+		return None{}, ErrBadArguments.Withf("a part has at most %d accounts, and ends within its list", authority.MaxHeirs)
+	}
+	closed, progress := ctx.closed(), func(accounts uint64) []byte { return fmt.Append(nil, b.Slot, accounts, b.Total) }
+	if closed && b.Before > 0 && !bytes.Equal(ctx.getOwn(authority.ProgressKey), progress(b.Before)) {
+		return None{}, ErrBadArguments.Withf("the part before this one has not come")
+	}
+	if closed {
+		ctx.AllowGrowth(math.MaxUint16) // more than a part takes, since a genesis that has filled the state must not keep it closed
+	}
+	var given []Account
+	for _, heirs := range b.Heirs {
+		if !closed && ctx.getOwn(authority.EntryKey(heirs.Account)) != nil {
+			continue
+		}
+		if err := storeHeirs(ctx, heirs); err != nil {
+			return None{}, err
+		}
+		given = append(given, heirs.Account)
+	}
+	if len(given) > 0 {
+		ctx.Emit(authority.EventInherited, given)
+	}
+	if closed && b.Before+count < b.Total {
+		ctx.host.Set(authority.ProgressKey, progress(b.Before+count))
+	} else if closed {
+		ctx.host.Set(authority.ProgressKey, nil)
+		ctx.host.Set(authority.OpenedKey, []byte{1})
+	}
+	return None{}, nil
 }
 
 // inheritKeys stores the keys that genesis data has from an older chain, and returns the application's part of the data.
@@ -28,6 +79,9 @@ func inheritKeys(ctx *Context, data []byte) ([]byte, error) {
 }
 
 func storeHeirs(ctx *Context, heirs authority.Heirs) error {
+	if len(heirs.Owners)+len(heirs.Recovery) > authority.MaxKeys {
+		return errManyKeys
+	}
 	var grants []Grant
 	for _, key := range heirs.Owners {
 		grants = append(grants, Grant{Key: key, Role: OwnerKey})

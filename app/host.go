@@ -51,6 +51,7 @@ type Invocation struct {
 	Amounts  []OpenAmount // all of the header's
 	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
 	Earlier  []Machine    // the versions that the chain has run before
+	Inherits bool         // the chain is closed until its owner has sent the keys that its accounts inherit
 	CapsKeys bool         // a call may use only MaxKeysPerCall keys
 	Ration   Ration       // of a GasCall
 	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
@@ -103,13 +104,13 @@ func (a *Application) DecodeCall(name string, args []byte) *Decoded {
 }
 
 func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
+	quirks := quirk.Of(quirk.Under(a.rules))
 	switch {
 	case name == wire.SeveralCalls:
 		return a.decodeSeveral(wire.CallsOf(name, args), limit)
-	case name == SetKeysCall && quirk.Of(quirk.Under(a.rules)).NoKeys, a.rules < wire.NewestRules && a.rules <= a.absent[name]:
+	case lacksBuiltIn(quirks, name), a.rules < wire.NewestRules && a.rules <= a.absent[name]:
 		return &Decoded{err: ErrUnknownMethod}
 	}
-	quirks := quirk.Of(quirk.Under(a.rules))
 	bind, mode := a.callsInForce()[name], jsonMode(quirks)
 	if bind == nil && strings.HasPrefix(name, scheduledMark) {
 		bind, mode = a.scheduled[name[len(scheduledMark):]], scheduledMode(quirks, args)
@@ -194,7 +195,10 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 		kept = new(memory)
 	}
 	*ctx = Context{
-		View:   View{host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept, capsKeys: in.CapsKeys},
+		View: View{
+			host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept,
+			capsKeys: in.CapsKeys, inherits: in.Inherits,
+		},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, ration: in.Ration,
 	}
 	if len(in.Amounts) > 0 {

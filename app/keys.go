@@ -83,6 +83,7 @@ func (p *program) declareKeys(in *Description) {
 	declare(origin{}, p.calls, &in.Calls, SetKeysCall, "Changes the keys that may act for the account.", setKeys)
 	declare(origin{}, p.queries, &in.Queries, KeysQuery, "Lists the keys that may act for an account.", listKeys)
 	declare(origin{}, p.queries, &new(Description).Queries, authority.RetirementsQuery, "Counts the retired first keys.", countRetirements)
+	declare(origin{}, p.calls, &new(Description).Calls, authority.Inherit, "Gives accounts the keys of an older chain.", takeBequest)
 }
 
 func (v *View) keysOf(account Account) authority.Entry {
@@ -97,6 +98,9 @@ func (v *View) getOwn(key string) []byte {
 }
 
 func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
+	if v.closed() {
+		return nil, ErrClosed
+	}
 	list := []Grant{}
 	for _, g := range v.keysOf(h.Account).Grants {
 		shown := Grant{Key: g.Key, Role: roles[g.Role], Expires: int64(g.Expires)}
@@ -123,7 +127,7 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 	switch {
 	case ctx.evm.ChainID != 0:
-		return done, ErrUnknownMethod.Withf("an account on an EVM chain has no further keys")
+		return done, errNoKeysOnEVM
 	case len(change.Add) > authority.MaxKeys || len(change.Remove) > authority.MaxKeys:
 		return done, errManyKeys
 	}
@@ -147,6 +151,8 @@ func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 	grantsSession := slices.ContainsFunc(change.Add, func(g Grant) bool { return g.Role == SessionKey })
 	return done, e.store(ctx.signer, &before, !grantsSession && !quirk.Of(ctx).NoRoomForKeys)
 }
+
+var errNoKeysOnEVM = ErrUnknownMethod.Withf("an account on an EVM chain has no further keys")
 
 var errManyKeys = ErrTooLarge.Withf("an account has at most %d keys, which take at most %d bytes with their methods",
 	authority.MaxKeys, authority.MaxEntryBytes)

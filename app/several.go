@@ -3,6 +3,7 @@ package app
 import (
 	"math"
 
+	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (a *Application) decodeSeveral(calls []wire.LegCall, limit int) *Decoded {
 		}
 		all.bytes += d.bytes
 		err := d.err
-		if call.Method == SetKeysCall || d.gasLimit > 0 {
+		if standsAlone(quirk.Of(quirk.Under(a.rules)), call.Method) || d.gasLimit > 0 {
 			err = ErrBadArguments.Withf("it must be its leg's only call")
 		} else if all.bytes > MaxDecodedBytes {
 			err = ErrTooLarge.Withf("a leg's decoded arguments may take %d bytes of memory", MaxDecodedBytes)

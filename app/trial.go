@@ -80,6 +80,11 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	if err != nil {
 		return Tried{}, err
 	}
+	if t.Call == authority.Inherit {
+		return Tried{Code: ErrNotAuthorized.Code, Detail: "only the chain's owner makes this call, and it has no dry run"}, nil
+	} else if view.closed() {
+		return Tried{Code: ErrClosed.Code, Detail: ErrClosed.Detail}, nil
+	}
 	account := cmp.Or(t.Account, t.Signer)
 	keys := view.keysOf(account)
 	role, denied := keys.Judge(t.Signer, leg.Calls(), view.time)

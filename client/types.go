@@ -304,6 +304,8 @@ type (
 	//		// MaxLegBytes, unless zero, bounds an entry of the chain's sections.
 	//		MaxLegBytes uint32
 	//		EVM         EVMOptions
+	//		// KeysFrom, unless zero, is the chain whose accounts' keys this one inherits. It takes no other call until its owner has sent them.
+	//		KeysFrom ChainID
 	//		// Unknown has the options that later releases add, encoded. Clients hash them and go on. Nodes admit none.
 	//		Unknown []byte
 	//	}

@@ -9,6 +9,8 @@ After N accounts have each chosen one of two new keys, the chain must tell 2^N h
 
 Room only for accounts that hold something does not help, since one unit can visit them all. A lossy record either gives a stolen key its account back, or locks out an account that changed nothing.
 So the number of accounts must be limited, which sponsors do, or an account must take its room early, which naming a recovery key does. [The designs that lost](bugs/strangers-use-up-the-room-for-keys.md) are all of those kinds.
+The argument was checked again for version 6. It has one way out, which is to keep only a root and have each leg bring a proof of its keys. That is a new format of submissions, and somebody must still store the N bits.
+This one is now [a stated limit](../docs/accounts.md#limits), and its test asserts it.
 
 ## Retired admins mislead a node
 

@@ -83,7 +83,7 @@ func EVM(chainID, gasPerSecond uint64) Option {
 // New starts a network without chains.
 func New(t T) *Network { return &Network{t: t, params: wire.DefaultParams(), now: wire.TimeOf(Start)} }
 
-// Add starts a chain from its genesis data. As with "chain register", it inherits the replaced first keys of payments, or else of the first chain.
+// Add starts a chain from its genesis data. As with "chain register", it inherits accounts' keys from payments, or else from the first chain.
 func (n *Network) Add(name string, application *app.Application, genesis []byte, options ...Option) *Chain {
 	n.t.Helper()
 	c := &Chain{ID: app.ChainID(len(n.chains) + 1), Name: name, net: n}

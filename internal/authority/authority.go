@@ -1,7 +1,7 @@
 // Package authority is the table in which each chain lists the keys that may act for an account, and what each may do.
 //
 // An account is named by its first key. Without an entry in the table, that key is its one owner. The table's keys in the state
-// are too long for an application, so no call but SetKeys can reach them, and no earlier state can hold one.
+// are too long for an application, so no call but SetKeys and Inherit can reach them, and no earlier state can hold one.
 package authority
 
 import (

@@ -9,17 +9,40 @@ import (
 	"harborline.example/harborline/internal/sig"
 )
 
+// Inherit is the call by which a chain's owner gives its accounts the keys that they have on an older chain. It takes a Bequest.
+const Inherit = "_inherit"
+
+// EventInherited lists the accounts to which one such call has given keys.
+const EventInherited = "_inherited"
+
 // RetirementsQuery takes nothing, and returns the counter at RetiredKey for the whole chain.
 const RetirementsQuery = "_retirements"
 
-// Heirs are the keys that a new chain gives an account whose first key has been retired on an older one.
+// A chain that inherits keys is closed while it has nothing at OpenedKey. Meanwhile ProgressKey says how much of a list has come.
+var (
+	OpenedKey   = prefix + "o"
+	ProgressKey = prefix + "p"
+)
+
+// MaxHeirs is the most that one Bequest has. Such a call writes so little that no chain paces it.
+const MaxHeirs = 10
+
+// Bequest is one part of a list of Heirs. A closed chain takes the parts only in their order, and the last one opens it.
+type Bequest struct {
+	Slot   uint64  `json:"slot"`   // at which the older chain was read, which tells one list from another
+	Before uint64  `json:"before"` // how many accounts the list has ahead of these
+	Total  uint64  `json:"total"`
+	Heirs  []Heirs `json:"heirs,omitempty"`
+}
+
+// Heirs are the keys that a new chain gives an account.
 type Heirs struct {
 	Account  sig.PublicKey   `json:"account"`
 	Owners   []sig.PublicKey `json:"owners,omitempty"`
 	Recovery []sig.PublicKey `json:"recovery,omitempty"`
 }
 
-// heirsMark opens genesis data that has a line of Heirs ahead of the application's part.
+// heirsMark opens genesis data that has a line of Heirs ahead of the application's part, as release 0.5.0 registered it.
 const heirsMark = "harborline/inherited-keys/1 "
 
 // WithHeirs returns genesis data that also has a list of Heirs, unless that is empty.

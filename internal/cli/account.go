@@ -90,8 +90,9 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 type keyChanging struct {
 	building
 	chains  []string
-	named   bool   // by --chains
-	change  string // in JSON
+	named   bool // by --chains
+	plan    app.KeyChange
+	change  string // the plan in JSON
 	revokes bool
 	done    []string // the chains that have it
 }
@@ -120,6 +121,7 @@ func changingKeys(cmd *cobra.Command, plan func(*Invocation, *keyChanging, []cli
 		if err := encodeJSON(&text, change); err != nil {
 			return err
 		}
+		k.plan = change
 		if k.change, k.revokes = text.String(), change.RemoveAll || len(change.Remove) > 0; k.named {
 			return k.sendToNamed(in)
 		}

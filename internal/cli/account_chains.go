@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -127,7 +128,58 @@ func (k *keyChanging) sendWhereItWorks(in *Invocation) error {
 			return err
 		}
 	}
-	return k.finish(in, missed)
+	unsure := k.sendToNewcomers(in, missed)
+	return errors.Join(k.finish(in, missed), unsure)
+}
+
+// sendToNewcomers covers the chains that were registered while the change was made. A chain that is registered later still
+// reads its keys later, so it inherits the change.
+func (k *keyChanging) sendToNewcomers(in *Invocation, missed leftOut) error {
+	if len(k.done) == 0 || k.out != "" || k.dryRun {
+		return nil
+	}
+	var all []string
+	_, err := in.client.Refresh(in.ctx)
+	if err == nil {
+		all, err = in.chainsWithKeys(nil)
+	}
+	if err != nil {
+		return fmt.Errorf("the change is made on %s, but a chain that was registered meanwhile may lack it: %w", strings.Join(k.done, ", "), err)
+	}
+	for _, chain := range all {
+		if slices.Contains(k.chains, chain) {
+			continue
+		}
+		k.chains = append(k.chains, chain)
+		if inherited, err := k.isMadeOn(in, chain); err != nil {
+			missed[chain] = err
+		} else if inherited {
+			k.done = append(k.done, chain)
+		} else if err := k.sendTogether(in, chain); err != nil {
+			missed[chain] = err
+		}
+	}
+	return nil
+}
+
+// isMadeOn reports whether the account's keys on a chain are as the change would leave them.
+func (k *keyChanging) isMadeOn(in *Invocation, chain string) (bool, error) {
+	account, err := in.keys.account(cmp.Or(k.account, k.from, os.Getenv(envFrom)))
+	if err != nil {
+		return false, err
+	}
+	listed, err := in.client.Keys(in.ctx, account, chain)
+	if err != nil {
+		return false, err
+	}
+	among := func(grants []app.Grant, g app.Grant) bool {
+		return slices.ContainsFunc(grants, func(h app.Grant) bool { return h.Key == g.Key && h.Role == g.Role })
+	}
+	lacks := func(g app.Grant) bool { return !among(listed[0], g) }
+	stays := func(g app.Grant) bool {
+		return !among(k.plan.Add, g) && (slices.Contains(k.plan.Remove, g.Key) || (k.plan.RemoveAll && g.Role != app.RecoveryKey))
+	}
+	return !slices.ContainsFunc(k.plan.Add, lacks) && !slices.ContainsFunc(listed[0], stays), nil
 }
 
 // sendToNamed makes the change on the chains of --chains.

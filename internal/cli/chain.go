@@ -30,8 +30,8 @@ func chainCommand() *cobra.Command {
 		chainNewCommand(), chainUpdateCommand(), chainRunCommand(), chainListCommand(), chainRegisterCommand(),
 		chainSetCommand(), chainUpgradeCommand(), chainReplaceCommand(), chainNewExecutorCommand(),
 		chainSuspendCommand(), chainResumeCommand(), chainAppointCommand(), chainObjectCommand(), chainTakeOverCommand(),
-		chainCheckpointCommand(),
-		signChangeCommand("chain", "tickets"), withStaleKeysFlag(submitChangeCommand("chain", "tickets")),
+		chainCheckpointCommand(), chainInheritCommand(),
+		signChangeCommand("chain", "tickets"), submitChangeCommand("chain", "tickets"),
 	)
 	return cmd
 }

@@ -31,8 +31,6 @@ type approval struct {
 	names []string
 	out   string
 	keys  []signer
-
-	inherited inheritance // goes into a registration's file
 }
 
 func (a *approval) addKeyFlag(cmd *cobra.Command) {
@@ -112,7 +110,7 @@ func (a *approval) carryOut(in *Invocation, change wire.Change) error {
 		return err
 	}
 	if a.out != "" {
-		return writeChange(in, a.out, signed, a.inherited)
+		return writeChange(in, a.out, signed)
 	}
 	return sendChange(in, signed)
 }
@@ -186,14 +184,14 @@ type changeFile struct {
 	Version   int                      `json:"version"`
 	Network   sig.Hash                 `json:"network"`
 	Change    wire.Change              `json:"change"`
-	Approvals map[sig.PublicKey]string `json:"approvals"` // signatures, in hex
-	Inherited inheritance              `json:"inherited_keys,omitzero"`
+	Approvals map[sig.PublicKey]string `json:"approvals"`                // signatures, in hex
+	Inherited json.RawMessage          `json:"inherited_keys,omitempty"` // release 0.5.0 wrote it, and nothing reads it
 }
 
 const changeFileVersion = 1
 
-func writeChange(in *Invocation, path string, change *wire.SignedChange, inherited inheritance) error {
-	file := changeFile{changeFileVersion, in.client.Network().ID, change.Change, map[sig.PublicKey]string{}, inherited}
+func writeChange(in *Invocation, path string, change *wire.SignedChange) error {
+	file := changeFile{changeFileVersion, in.client.Network().ID, change.Change, map[sig.PublicKey]string{}, nil}
 	for _, a := range change.Approvals {
 		file.Approvals[a.Key] = hex.EncodeToString(a.Signature[:])
 	}
@@ -210,19 +208,19 @@ func writeChange(in *Invocation, path string, change *wire.SignedChange, inherit
 	})
 }
 
-func readChange(in *Invocation, path string) (_ *wire.SignedChange, none inheritance, _ error) {
+func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 	n := in.client.Network()
 	text, err := in.readText(path)
 	if err != nil {
-		return nil, none, err
+		return nil, err
 	}
 	var file changeFile
 	if err := decodeJSON(path, text, &file); err != nil { // which refuses a repeated key, so a signer reads what counts
-		return nil, none, err
+		return nil, err
 	} else if file.Version != changeFileVersion {
-		return nil, none, badInput("%s is not a change of version %d", path, changeFileVersion)
+		return nil, badInput("%s is not a change of version %d", path, changeFileVersion)
 	} else if file.Network != n.ID {
-		return nil, none, badInput("%s is for another network, %s", path, file.Network)
+		return nil, badInput("%s is for another network, %s", path, file.Network)
 	}
 	c := &file.Change
 	parts := []bool{
@@ -230,10 +228,10 @@ func readChange(in *Invocation, path string) (_ *wire.SignedChange, none inherit
 		c.Loss != nil, c.Appointment != nil, c.Checkpoint != nil,
 	}
 	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
-		return nil, none, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
+		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
 	}
 	if predatesALoss(n, c) {
-		return nil, none, badInput("%s was written before a recovery that has given up its checkpoint's slot: make the change again", path)
+		return nil, badInput("%s was written before a recovery that has given up its checkpoint's slot: make the change again", path)
 	}
 	change := &wire.SignedChange{Change: file.Change}
 	for key, text := range file.Approvals {
@@ -243,9 +241,9 @@ func readChange(in *Invocation, path string) (_ *wire.SignedChange, none inherit
 		change.Approvals = append(change.Approvals, a)
 	}
 	if err := errors.Join(codec.Decode(codec.Encode(change), new(wire.SignedChange)), change.Verify(n)); err != nil {
-		return nil, none, badInput("%s: %w", path, err)
+		return nil, badInput("%s: %w", path, err)
 	}
-	return change, file.Inherited, nil
+	return change, nil
 }
 
 // signChangeCommand and submitChangeCommand serve under a parent command, whose example is of a subject.
@@ -257,7 +255,7 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s sign %s.change --key second-admin", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, inherited, err := readChange(in, args[0])
+		change, err := readChange(in, args[0])
 		if err == nil {
 			err = a.unlock(in)
 		}
@@ -267,7 +265,7 @@ func signChangeCommand(parent, subject string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeChange(in, args[0], change, inherited)
+		return writeChange(in, args[0], change)
 	})
 	a.addKeyFlag(cmd)
 	return cmd
@@ -280,16 +278,16 @@ func submitChangeCommand(parent, subject string) *cobra.Command {
 		Example: fmt.Sprintf("  harborline %s submit %s.change", parent, subject),
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		change, inherited, err := readChange(in, args[0])
+		change, err := readChange(in, args[0])
 		if err == nil {
 			err = in.checkStillLost(&change.Change)
 		}
 		if err == nil {
-			err = in.checkStillInherited(&change.Change, inherited)
+			err = sendChange(in, change)
 		}
-		if err != nil {
-			return err
+		if err == nil && change.Change.OfChain() && change.Change.Revision == 0 {
+			return new(approval).open(in, change.Change.Chain.Name, untilSaved)
 		}
-		return sendChange(in, change)
+		return err
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
@@ -52,7 +53,7 @@ func (s *settings) addFlags(cmd *cobra.Command) {
 // addFirstFlags adds those that only a new chain has, too.
 func (s *settings) addFirstFlags(cmd *cobra.Command) {
 	s.addFlags(cmd)
-	s.flags.StringVar(&s.keysFrom, "keys-from", "", "the chain whose replaced first keys it inherits (default payments, or else the first)")
+	s.flags.StringVar(&s.keysFrom, "keys-from", "", keysFromUsage)
 	s.flags.BoolVar(&s.noKeys, "inherit-no-keys", false, "let every first key own its account there, also a stolen one")
 	cmd.MarkFlagsMutuallyExclusive("keys-from", "inherit-no-keys")
 	s.flags.Uint64Var(&s.evm.ChainID, "evm-id", 0, "an EVM chain's id, as in EIP-155 (default one derived from the network's id)")
@@ -145,8 +146,8 @@ func (r *registration) register(in *Invocation, name, program string) error {
 		return err
 	}
 	data, err := r.genesisData(name)
-	if err == nil && first.Name != evmApp {
-		data, err = r.inheritKeys(in, name, data)
+	if _, own, _ := authority.CutHeirs(data); len(own) < len(data) {
+		err = badInput("the genesis data begins with the keys that another chain has inherited: remove its first line")
 	}
 	if err == nil {
 		err = checkGenesis(in, program, data)
@@ -164,7 +165,11 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	if err := r.apply(in, &chain); err != nil {
 		return err
 	}
-	makeRoomForHeirs(in, &chain, data)
+	if chain.App != evmApp {
+		if chain.Options.KeysFrom, err = r.sourceOfKeys(in); err != nil {
+			return err
+		}
+	}
 	use := func(members []wire.Member) error {
 		chain.Executors = members
 		return r.carryOut(in, wire.Change{Chain: chain})
@@ -203,7 +208,10 @@ func chainRegisterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.register(in, args[0], program)
+		if err := r.register(in, args[0], program); err != nil || r.out != "" {
+			return err
+		}
+		return r.open(in, args[0], untilSaved)
 	})
 	r.approval.addFlags(cmd)
 	r.addFirstFlags(cmd)

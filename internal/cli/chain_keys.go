@@ -1,13 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
+	"io"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,217 +15,244 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/inherit"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/stall"
 	"harborline.example/harborline/internal/wire"
 )
 
-// sourceOfKeys returns the chain that a new one inherits keys from, or nothing.
-func (s *settings) sourceOfKeys(in *Invocation) (name string, err error) {
+// A chain is registered closed, and its owner then sends it the keys that accounts have on an older one. They are read after the
+// registration. So a change of keys is either among them, or the command that made it has found the new chain in the registry.
+
+const keysFromUsage = "the chain whose accounts' keys it inherits (default payments, or else the first)"
+
+// sourceOfKeys returns the chain that a new one inherits keys from, or 0.
+func (s *settings) sourceOfKeys(in *Invocation) (source wire.ChainID, err error) {
+	n := in.client.Network()
 	if s.noKeys {
-		return "", nil
-	} else if err := cmp.Or(in.stale, in.old); err != nil { // the rules and the chains may have changed
-		in.note("A new chain takes the replaced first keys of an older one, so the network must answer, also with --out.")
-		return "", err
+		return 0, nil
 	} else if s.keysFrom != "" {
-		id, err := in.chainID(s.keysFrom)
-		if err == nil && in.client.Network().Chain(id).Options.EVM.ChainID != 0 {
+		if source, err = in.chainID(s.keysFrom); err == nil && n.RunsEVM(source) {
 			err = badInput("--keys-from: %s is an EVM chain, which has no keys to pass on", s.keysFrom)
 		}
-		return s.keysFrom, err
+		return source, err
 	}
-	for id, n := client.ChainID(1), in.client.Network(); n.HasChain(id); id++ {
-		if chain := n.Chain(id); chain.Options.EVM.ChainID == 0 && (name == "" || chain.Name == inherit.DefaultSource) {
-			name = chain.Name
+	for id := client.ChainID(1); n.HasChain(id); id++ {
+		if !n.RunsEVM(id) && (source == 0 || n.Chain(id).Name == inherit.DefaultSource) {
+			source = id
 		}
 	}
-	return name, nil
+	if err := cmp.Or(in.stale, in.old); err != nil && (source == 0 || n.Chain(source).Name != inherit.DefaultSource) {
+		in.note("The network must answer, to tell which chain a new one inherits keys from. Or name that with --keys-from.")
+		return 0, err
+	}
+	return source, nil
 }
 
-// heirsFor returns the keys that a new chain inherits, and the chain that they come from.
-func (s *settings) heirsFor(in *Invocation, name string) (heirs []authority.Heirs, source string, err error) {
-	if source, err = s.sourceOfKeys(in); err != nil || source == "" {
-		return nil, "", err
-	}
-	if quirk.Of(quirk.Under(in.client.Network().Rules())).NoHeirs {
-		in.note("Under the network's present rules %s cannot inherit keys, so each first key owns its account there.", name)
-		return nil, "", nil
-	}
-	if heirs, err = in.heirsOn(source); err != nil {
-		in.note("A new chain takes the replaced first keys of %s, which could not be read. --keys-from names another chain.", source)
-		return nil, "", err
-	}
-	return heirs, source, nil
-}
-
-// inheritKeys returns a new chain's genesis data with the keys that it inherits.
-func (r *registration) inheritKeys(in *Invocation, name string, given []byte) ([]byte, error) {
-	_, own, err := authority.CutHeirs(given)
-	if err != nil {
-		return nil, badInput("the genesis data: %w", err)
-	}
-	heirs, source, err := r.heirsFor(in, name)
-	if err != nil {
-		return nil, err
-	}
-	if r.inherited = (inheritance{From: r.keysFrom, None: r.noKeys}); len(heirs) > 0 {
-		r.inherited = inheritance{From: source, Digest: digestOfHeirs(heirs)}
-	}
-	data := authority.WithHeirs(own, heirs)
-	if len(own) < len(given) && !bytes.Equal(data, given) {
-		return nil, badInput("the genesis data begins with inherited keys that are not those which %s would inherit now: remove its first line", name)
-	} else if len(heirs) == 0 {
-		return data, nil
-	}
-	in.note("Accounts that take their keys from %s: %d, in up to %s of state.", source, len(heirs), humanize.IBytes(inherit.StateBytes(heirs)))
-	if !slices.ContainsFunc(r.executors, func(e string) bool { return !makesFolder(e) }) {
-		return data, nil
-	}
-	// The digest in its name keeps a second try from replacing the data of a first that was registered.
-	folder, digest := layout.ChainDir(home(in), name), wire.ChainGenesisDigest(data)
-	path := filepath.Join(folder, fmt.Sprintf("%s-%x", layout.ChainGenesisFile, digest[:8]))
-	if err := os.MkdirAll(folder, 0o755); err != nil {
-		return nil, err
-	}
-	in.note("They are part of the genesis data. Copy %s over each executor's %s before it starts.", path, layout.ChainGenesisFile)
-	return data, durable.WriteFile(path, data, 0o644)
-}
-
-// inheritance is what a registration's file says of the keys in its genesis data. The zero value says that the default source had none.
-// So a file that release 0.4.0 wrote is checked too.
-type inheritance struct {
-	From   string      `json:"from,omitempty"`
-	None   bool        `json:"none,omitempty"`
-	Digest client.Hash `json:"digest,omitzero"`
-}
-
-func digestOfHeirs(heirs []authority.Heirs) client.Hash {
-	if len(heirs) == 0 {
-		return client.Hash{}
-	}
-	return wire.ChainGenesisDigest(authority.WithHeirs(nil, heirs))
-}
-
-// withStaleKeysFlag keeps strangers from stopping every registration that takes time to sign, by replacing free accounts' keys.
-func withStaleKeysFlag(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool("stale-keys", false, "register a chain though keys that were replaced since --out still own their accounts there")
+func chainInheritCommand() *cobra.Command {
+	var a approval
+	var from settings
+	cmd := Online(&cobra.Command{
+		Use:   "inherit NAME",
+		Short: "Send a chain the keys that its accounts have on an older one, which opens a new chain",
+		Long: "Send a chain the keys that its accounts have on an older one, as its owner. That opens a new chain. On an open one,\n" +
+			"it gives them to the accounts that have never changed their keys there. The chain's executors must be running.",
+		Example: "  harborline chain inherit tickets",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		id, err := in.chainID(args[0])
+		if err != nil {
+			return err
+		}
+		n := in.client.Network()
+		source := n.Chain(id).Options.KeysFrom
+		if source == 0 || from.keysFrom != "" {
+			source, err = from.sourceOfKeys(in)
+		}
+		switch {
+		case err != nil:
+			return err
+		case n.RunsEVM(id):
+			return badInput("%s is an EVM chain, whose accounts have no further keys", args[0])
+		case n.Registered(id) == 0:
+			return badInput("%s is as old as the network, so it has missed no change of keys", args[0])
+		case source == id:
+			return badInput("name another chain than %s with --keys-from", args[0])
+		}
+		b := &bequest{in: in, chain: id, source: source, until: untilFinal}
+		if err := b.send(&a); err != nil {
+			return err
+		}
+		in.printDone(map[string]any{"chain": args[0], "accounts": b.listed, "given": b.given}, func(w io.Writer) {
+			fmt.Fprintf(w, "%s is open. Accounts that have taken their keys from %s: %d.\n", args[0], n.Chain(source).Name, b.given)
+			if b.given < b.listed {
+				fmt.Fprintf(w, "Accounts that keep the keys which they had on %s: %d.\n", args[0], b.listed-b.given)
+			}
+		})
+		return nil
+	})
+	cmd.Flags().StringVar(&from.keysFrom, "keys-from", "", "the older chain (default the one that it was registered with, or else payments)")
 	return cmd
 }
 
-// checkStillInherited guards a registration that was written a while ago. Its signatures cover the keys, so it cannot be mended.
-func (in *Invocation) checkStillInherited(c *wire.Change, written inheritance) error {
-	stale, _ := in.cmd.Flags().GetBool("stale-keys") // not every "submit" has the flag
-	if stale || !c.OfChain() || c.Revision != 0 || c.Chain.App == evmApp || in.client.Network().Admitted(c) != 0 {
+// progress is how far a command follows the calls that it sends.
+type progress uint8
+
+const (
+	untilSaved progress = iota // the chain's executors may not run yet, and take the calls first when they do
+	untilFinal
+)
+
+// open sends a chain that was just registered its keys. Without its owner's key, it says who has to.
+func (a *approval) open(in *Invocation, name string, until progress) error {
+	n := in.client.Network()
+	id, _ := n.ChainNamed(name)
+	chain := n.Chain(id)
+	switch {
+	case chain.Options.KeysFrom == 0:
+		return nil
+	case !in.keys.canSign(chain.Owner):
+		in.note("%s takes no calls until its owner, %s, has sent it its accounts' keys. Once its executors run, the owner must do:\n"+
+			"  harborline chain inherit %[1]s", name, in.keys.nameOf(chain.Owner))
 		return nil
 	}
-	heirs, source, err := (&settings{keysFrom: written.From, noKeys: written.None}).heirsFor(in, c.Chain.Name)
-	if err == nil && digestOfHeirs(heirs) != written.Digest {
-		return refusedChange("the keys that %q inherits have changed on %s since this file was written, so it is not sent\n"+
-			`Run "chain register" again. With --stale-keys, the keys that were replaced since then own their accounts on the new chain.`,
-			c.Chain.Name, source)
+	err := (&bequest{in: in, chain: id, source: chain.Options.KeysFrom, until: until}).send(a)
+	if err != nil {
+		in.note("%s is registered, but may take no calls yet, since its accounts' keys have not all been sent. Once its executors run, do:\n"+
+			"  harborline chain inherit %[1]s", name)
 	}
 	return err
 }
 
-// makeRoomForHeirs raises a stated limit by the keys that genesis data inherits, since anyone can add to those. The default limit
-// grows with them by itself.
-func makeRoomForHeirs(in *Invocation, chain *wire.Chain, data []byte) {
-	if heirs, _, _ := authority.CutHeirs(data); len(heirs) > 0 && chain.StateLimit != 0 { // inheritKeys has checked the data
-		chain.StateLimit = min(chain.StateLimit+inherit.StateBytes(heirs), wire.MaxStateLimit)
-		in.note("With the inherited keys, its limit on state is %s.", humanize.IBytes(chain.StateLimit))
+// openIfClosed is open for a chain whose executors run.
+func (a *approval) openIfClosed(in *Invocation, name string) error {
+	n := in.client.Network()
+	if id, _ := n.ChainNamed(name); n.Chain(id).Options.KeysFrom == 0 {
+		return nil
 	}
+	_, err := in.client.Keys(in.ctx, app.Account{}, name)
+	if string(client.CodeOf(err)) == app.ErrClosed.Code {
+		return a.open(in, name, untilFinal)
+	} else if err != nil && in.ctx.Err() == nil { // its other executors may have yet to start, and these must go on
+		in.note(`%s does not answer yet. If it then refuses calls as %s, its owner must do: harborline chain inherit %[1]s`, name, app.ErrClosed.Code)
+	}
+	return nil
 }
 
-// heirsOn reads the keys of the accounts whose first key a chain has retired. All that it reads is verified.
-func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, _ error) {
-	newest, err := in.client.Refresh(in.ctx)
-	if err != nil {
-		return nil, err
-	}
-	var retirements uint64
-	counted, err := in.client.Read(in.ctx, client.ReadOptions{AtLeast: newest}, client.Query{Chain: chain, Name: authority.RetirementsQuery})
-	if err == nil {
-		err = counted.Readings[0].Decode(&retirements)
-	}
-	if err != nil || retirements == 0 {
-		return nil, err
-	}
-	in.note("Reading the history of %s for its changes of keys.", chain)
-	changed, through, err := in.accountsWithChangedKeys(chain, counted.Slot)
-	if err != nil {
-		return nil, err
-	}
-	const perRead = 16
-	for accounts := range slices.Chunk(changed, perRead) {
-		var queries []client.Query
-		for _, account := range accounts {
-			queries = append(queries, client.Query{Chain: chain, Name: app.KeysQuery, Args: app.KeyHolder{Account: account}})
+// bequest is the sending of one list of keys.
+type bequest struct {
+	in            *Invocation
+	chain, source wire.ChainID
+	until         progress
+	owner         signer
+	listed, given int // accounts
+}
+
+// partsAtOnce is how many calls are sent before their outcomes are awaited.
+const partsAtOnce = 256
+
+// send signs with the owner's key, which it unlocks unless the approval has it.
+func (b *bequest) send(a *approval) error {
+	in, n := b.in, b.in.client.Network()
+	owner, source := n.Chain(b.chain).Owner, n.Chain(b.source).Name
+	at := slices.IndexFunc(a.keys, func(key signer) bool { return key.account == owner })
+	if at < 0 {
+		if at = len(a.keys); !in.keys.canSign(owner) {
+			return badInput("only the chain's owner can send it keys, and the key of %s is not here", in.keys.nameOf(owner))
+		} else if err := a.add(in, owner); err != nil {
+			return err
 		}
-		listed, err := in.client.Read(in.ctx, client.ReadOptions{AtLeast: max(counted.Slot, through)}, queries...)
+	}
+	b.owner = a.keys[at]
+	heirs, slot, err := in.heirsOn(source)
+	if err != nil {
+		return fmt.Errorf("reading the keys of %s: %w", source, err)
+	}
+	if b.listed = len(heirs); b.listed > 0 {
+		in.note("Accounts with keys to take from %s: %d, in up to %s of state.", source, b.listed, humanize.IBytes(inherit.StateBytes(heirs)))
+		err = b.makeRoom(inherit.StateBytes(heirs))
+	}
+	for parts := inherit.Bequests(heirs, uint64(slot)); err == nil && len(parts) > 0; {
+		some, until := parts[:min(len(parts), partsAtOnce)], untilFinal
+		if parts = parts[len(some):]; len(parts) == 0 {
+			until = b.until
+		}
+		err = b.sendParts(some, until)
+	}
+	return err
+}
+
+// makeRoom raises the limit that a chain was registered with by the keys that it inherits, since anyone can add to those. After
+// any revision the limit is left alone, so it is raised only once.
+func (b *bequest) makeRoom(bytes uint64) error {
+	n := b.in.client.Network().Clone()
+	chain := *n.Chain(b.chain)
+	if chain.StateLimit == 0 || chain.Options.KeysFrom == 0 || n.Revision(b.chain) > 0 {
+		return nil
+	}
+	chain.StateLimit = min(chain.StateLimit+bytes, wire.MaxStateLimit)
+	change := &wire.SignedChange{Change: wire.Change{Revision: 1, Chain: chain, Expiry: wire.TimeOf(client.Now(n).Add(sentChangeLife))}}
+	if err := (&approval{keys: []signer{b.owner}}).sign(n, change); err != nil {
+		return err
+	}
+	if _, err := b.in.client.ChangeRegistry(b.in.ctx, change); err != nil {
+		return err
+	}
+	b.in.note("With the inherited keys, its limit on state is %s.", humanize.IBytes(chain.StateLimit))
+	return nil
+}
+
+// sendParts leaves the calls' order to the client. If one is lost or fails, the chain refuses the rest and stays closed.
+func (b *bequest) sendParts(parts []authority.Bequest, until progress) error {
+	type ending struct {
+		outcome *client.Outcome // nil if the call is only saved
+		err     error
+	}
+	in, name := b.in, b.in.client.Network().Chain(b.chain).Name
+	endings := make([]chan ending, len(parts))
+	for i, part := range parts {
+		ended := make(chan ending, 2)
+		endings[i] = ended
+		watch := client.Watch{Final: func(o *client.Outcome, err error) { ended <- ending{o, err} }}
+		if until == untilSaved {
+			watch.Saved = func(client.Place) { ended <- ending{} }
+		}
+		leg := client.Leg{Chain: name, Signer: b.owner.account, Method: authority.Inherit, Args: part}
+		s, err := client.Build(in.client.Network(), client.Draft{Legs: []client.Leg{leg}})
+		if err == nil {
+			err = s.SignWith(b.owner.account, b.owner.sign)
+		}
+		if err == nil {
+			err = in.client.Send(s, watch)
+		}
 		if err != nil {
-			return nil, err
-		}
-		for i, account := range accounts {
-			var grants []app.Grant
-			if err := listed.Readings[i].Decode(&grants); err != nil {
-				return nil, err
-			}
-			heirs = inherit.Append(heirs, account, grants)
+			return err
 		}
 	}
-	return heirs, nil
-}
-
-// accountsInGenesis returns those whose keys a chain has itself inherited.
-func (in *Invocation) accountsInGenesis(chain string) (map[app.Account]bool, error) {
-	n := in.client.Network().Clone()
-	id, _ := n.ChainNamed(chain)
-	data, local := layout.FindChainGenesis(home(in), n, id)
-	if !local || wire.ChainGenesisDigest(data) != n.Chain(id).Genesis {
-		var err error
-		if data, err = in.fetchGenesisData(n, id); err != nil {
-			return nil, err
-		}
-	}
-	list, _, err := authority.CutHeirs(data)
-	found := map[app.Account]bool{}
-	for _, heirs := range list {
-		found[heirs.Account] = true
-	}
-	return found, err
-}
-
-// accountsWithChangedKeys searches a chain's genesis data, and its history past a slot, since it cannot list its accounts.
-// The timeout counts for each span.
-func (in *Invocation) accountsWithChangedKeys(chain string, until client.Slot) (_ []app.Account, through client.Slot, _ error) {
-	found, err := in.accountsInGenesis(chain)
-	if err != nil {
-		return nil, 0, err
-	}
-	again := false
-	for span, err := range stall.Follow(in.ctx, in.client, chain, "1", in.timeout) {
-		if in.ctx.Err() != nil {
-			break
+	for _, ended := range endings {
+		e, err := receiveWithin(in.ctx, ended, in.timeout)
+		if err = cmp.Or(err, e.err); errors.Is(err, context.DeadlineExceeded) {
+			return &client.Error{Code: client.CodeUnavailable, Chain: name, Message: name + " has not taken its keys in time: do its executors run?"}
 		} else if err != nil {
-			return nil, 0, err
+			return err
+		} else if e.outcome == nil {
+			continue
+		} else if reason := e.outcome.Reason; !e.outcome.Committed() {
+			return &failure{Code: cmp.Or(reason.Name, reason.Cause.String()), Message: name + " has refused its keys: " + safe(reason.Detail), exit: exitAborted}
 		}
-		for i := range span.Outcomes {
-			if o := &span.Outcomes[i]; o.Method == app.SetKeysCall && o.Reason.Cause == client.Committed {
-				found[o.Signer] = true
-			}
-		}
-		if span.Until >= until && !again { // that can have taken hours, so a short pass follows
-			again = true
-			if until, err = in.client.Refresh(in.ctx); err != nil {
-				return nil, 0, err
-			}
-		}
-		if span.Until >= until {
-			return slices.Collect(maps.Keys(found)), until, nil
+		given, err := accountsGivenKeys(e.outcome.Legs[0].Events)
+		if b.given += len(given); err != nil {
+			return err
 		}
 	}
-	return nil, 0, in.ctx.Err()
+	return nil
+}
+
+func receiveWithin[T any](ctx context.Context, from <-chan T, patience time.Duration) (value T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	select {
+	case value = <-from:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
 }

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,231 +13,230 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/app/apptest"
-	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/localnet/localnettest"
 	"harborline.example/harborline/internal/wire"
 )
 
-// firstKeys starts a chain from the genesis data that a registration has left, and lists Alice's keys there by name.
-func (u *user) firstKeys(chain, pattern string) (names []string) {
-	paths, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, chain), pattern))
-	require.NoError(u, err)
-	require.NotEmpty(u, paths)
-	data, err := os.ReadFile(paths[0])
-	require.NoError(u, err)
-	u.run(0, "chain list --json", wire.ChainGenesisDigest(data).String())
+// founder registers chains that have one executor each.
+type founder struct {
+	*user
+	client *client.Client
+	source string // the flags that name the program and its data
+}
+
+func newFounder(t *testing.T) *founder {
+	u := newUser(t)
+	c, err := client.Open(u.startNetwork().GenesisPath, client.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	program, err := os.Executable()
+	require.NoError(t, err)
+	u.write("data.json", `{"version": 1}`)
+	return &founder{u, c, " --data data.json --program " + program}
+}
+
+func (f *founder) registration(chain, flags string) string {
+	return fmt.Sprintf("chain register %s --executor 127.0.0.1:%d %s%s", chain, localnettest.Ports(f.T), flags, f.source)
+}
+
+func (f *founder) start(chain string) {
+	folders, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, chain), "executor-*"))
+	require.NoError(f, err)
+	executor := &localnet.Node{Name: chain}
+	executor.Dir, err = filepath.Abs(folders[0])
+	require.NoError(f, err)
+	executor.Settings, err = layout.ReadSettings(executor.Dir)
+	require.NoError(f, err)
+	localnettest.Start(f, &localnet.Net{Nodes: []*localnet.Node{executor}})
+}
+
+// keysOn lists an account's keys on a running chain, by name.
+func (f *founder) keysOn(chain, name string) (names []string) {
 	ring, err := openKeyring(LocalDir)
-	require.NoError(u, err)
-	account, err := ring.account("alice")
-	require.NoError(u, err)
-	started := apptest.New(u).Add(chain, payments.New(), data)
-	for _, g := range apptest.Query[[]app.Grant](started, app.KeysQuery, app.KeyHolder{Account: account}) {
+	require.NoError(f, err)
+	account, err := ring.account(name)
+	require.NoError(f, err)
+	_, err = f.client.Refresh(f.Context())
+	require.NoError(f, err)
+	grants, err := f.client.Keys(f.Context(), account, chain)
+	require.NoError(f, err)
+	for _, g := range grants[0] {
 		names = append(names, string(g.Role)+" "+ring.nameOf(g.Key))
 	}
 	return names
 }
 
+// firstKeys starts a chain, and lists Alice's keys there.
+func (f *founder) firstKeys(chain string) []string {
+	f.start(chain)
+	return f.keysOn(chain, "alice")
+}
+
 func TestANewChainInheritsReplacedKeys(t *testing.T) {
-	u := newUser(t)
-	u.startNetwork()
-	program, err := os.Executable()
-	require.NoError(t, err)
-	u.write("data.json", `{"version": 1}`)
-	source, own := " --data data.json --program "+program, "executor-*/"+layout.ChainGenesisFile
-	u.run(0, "account add carol --role recovery --from alice")
-	u.run(0, "account replace bob --account alice --from carol")
+	f := newFounder(t)
+	f.run(0, "account add carol --role recovery --from alice")
+	f.run(0, "account replace bob --account alice --from carol")
+	f.run(0, "account add carol --role recovery --from bob --chains payments")
+	f.run(0, "account replace bob --from operator") // who owns the new chains all the same
 	heirs := []string{"owner bob", "recovery carol"}
 
-	u.run(0, "chain register later"+source)
-	require.Equal(t, heirs, u.firstKeys("later", own))
-	u.run(0, "chain register apart --inherit-no-keys"+source)
-	require.Equal(t, []string{"owner alice"}, u.firstKeys("apart", own))
-	u.run(0, fmt.Sprintf("chain register far --keys-from cards --executor %s@127.0.0.1:%d", wire.GenerateNodeKey(false).Public(), localnettest.Ports(t))+source)
-	require.Equal(t, heirs, u.firstKeys("far", layout.ChainGenesisFile+"-*"))
+	f.run(0, f.registration("later", ""))
+	require.Equal(t, heirs, f.firstKeys("later"))
+	require.Equal(t, heirs, f.keysOn("later", "bob"), "a recovery key is passed on, though the first key is an owner")
+	f.run(exitAborted, "account replace alice --from alice --chains later", "not_authorized")
 
-	t.Run("but not from another chain's data", func(t *testing.T) {
-		u := &user{T: t}
-		paths, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, "later"), own))
-		require.NoError(t, err)
-		u.run(0, "account add operator --role owner --account alice --from bob --chains payments")
-		for _, flag := range []string{"--keys-from payments", "--inherit-no-keys"} {
-			code, _, said := u.try(fmt.Sprintf("chain register copy %s --data %s --program %s", flag, paths[0], program))
-			require.NotZero(t, code)
-			require.Contains(t, said, "remove its first line")
-		}
-	})
+	f.run(0, f.registration("far", "--keys-from cards --sponsors bob --max-leg-bytes 512"))
+	require.Equal(t, heirs, f.firstKeys("far"))
+	require.Equal(t, []string{"owner bob"}, f.keysOn("far", "bob"))
 
-	t.Run("at no cost to its own state", func(t *testing.T) {
-		u := &user{T: t}
-		u.run(0, "chain register small --state-limit 1KiB"+source)
-		const inherited = 1122 // Alice's entry with three keys, and two counters
-		u.run(0, "chain list --json", fmt.Sprint(1<<10+inherited))
-	})
+	// A chain passes on what it has inherited.
+	f.run(0, f.registration("third", "--keys-from later"))
+	require.Equal(t, heirs, f.firstKeys("third"))
+
+	// The keys cost it none of its own state.
+	f.run(0, f.registration("small", "--keys-from cards --state-limit 1KiB"))
+	const inherited = 1814 // two entries with three keys, and three counters
+	f.run(0, "chain list --json", fmt.Sprint(1<<10+inherited))
+	require.Equal(t, heirs, f.firstKeys("small"))
+
+	f.write("data.json", string(authority.WithHeirs([]byte(`{"version": 1}`), []authority.Heirs{{Owners: []app.Account{{1}}}})))
+	f.run(exitBadInput, f.registration("copy", ""), "remove its first line")
 }
 
-func TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged(t *testing.T) {
-	u := newUser(t)
-	u.startNetwork()
-	program, err := os.Executable()
-	require.NoError(t, err)
-	u.write("data.json", `{"version": 1}`)
-	write := func(name, flags string) {
-		u.run(0, fmt.Sprintf("chain register %s --out %[1]s.change --data data.json --program %s %s", name, program, flags))
-		u.run(0, "chain sign "+name+".change")
-	}
-	write("early", "")
-	write("sent", "")
-	write("pooled", "--shared pool")
-	write("apart", "--inherit-no-keys")
-	write("aside", "--keys-from cards")
-	u.run(0, "chain submit sent.change")
-	u.run(0, "account replace bob --from alice --chains payments")
+func TestAChainThatHasInheritedNothingIsMended(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "account replace bob --from alice")
+	f.run(0, "account replace bob --from carol")
+	f.run(0, f.registration("apart", "--inherit-no-keys")) // as release 0.4.0 registered all
+	require.Equal(t, []string{"owner alice"}, f.firstKeys("apart"))
+	f.run(0, "account replace alice --from carol --chains apart")
 
-	u.run(exitRefused, "chain submit early.change", "have changed on payments")
-	require.NotContains(t, u.run(0, "chain list"), "early")
-	for _, name := range []string{"sent", "apart", "aside"} {
-		u.run(0, "chain submit "+name+".change", "registered "+name)
-	}
-	t.Run("and it can be written again for shared executors", func(t *testing.T) {
-		var broken error
-		if code, _, said := (&user{T: t}).try("chain register pooled --out again.change --data data.json --shared pool --program " + program); code != 0 {
-			require.Contains(t, said, "has other genesis data")
-			broken = errors.New("the first registration's seats are in the way")
-		}
-		knownbug.Shows(t, broken)
-	})
-	require.NoError(t, os.RemoveAll(layout.ChainDir(LocalDir, "early")))
-	write("early", "")
-	write("late", "")
-	u.run(0, "account session carol --methods send --account alice --from bob --chains payments")
-	u.run(0, "account add carol --role recovery --from bob --chains payments")
-	u.run(0, "chain submit early.change") // neither is inherited
-	require.Equal(t, []string{"owner bob"}, u.firstKeys("early", "executor-*/"+layout.ChainGenesisFile))
-
-	u.run(0, "account replace carol --account alice --from bob --chains payments")
-	u.run(exitRefused, "chain submit late.change", "have changed on payments")
-	u.run(exitRefused, "member submit late.change", "have changed on payments")
-	t.Run("but nobody can hold it up in that way", func(t *testing.T) {
-		var broken error
-		if code, _, _ := (&user{T: t}).try("chain submit late.change"); code != 0 {
-			broken = errors.New("one account's change of keys has had a registration refused")
-		}
-		knownbug.Shows(t, broken)
-	})
-	u.run(0, "chain submit late.change --stale-keys")
+	f.run(0, "chain inherit apart", "taken their keys from payments: 1.", "had on apart: 1.")
+	require.Equal(t, []string{"owner bob"}, f.keysOn("apart", "alice"))
+	require.Equal(t, []string{"owner alice"}, f.keysOn("apart", "carol"))
+	f.run(exitBadInput, "chain inherit cards", "as old as the network")
 }
 
-// listener acts on a command's notes while that waits.
-type listener func(note string)
+func TestKeysThatChangeWhileARegistrationIsSignedAreInherited(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, f.registration("early", "--out early.change"))
+	pooled := "chain register pooled --shared pool --out pooled.change" + f.source
+	f.run(0, pooled)
+	f.run(0, "account replace bob --from alice --chains payments")
 
-func (l listener) Write(note []byte) (int, error) {
-	l(string(note))
-	return len(note), nil
+	f.run(0, "chain submit early.change", "registered early")
+	f.run(0, "chain submit early.change", "registered early")
+	require.Equal(t, []string{"owner bob"}, f.firstKeys("early"))
+	f.run(0, pooled) // whose first seats are not in the way
+	f.run(0, "member submit pooled.change", "registered pooled")
 }
 
-// fillASpan adds more to the history of payments than a follower gets at once.
-func fillASpan(t *testing.T, c *client.Client) {
-	const leastOutcomeBytes = 100
+func TestAChainThatIsLeftClosedSaysWhatToDo(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, f.registration("later", "--key carol --key operator --out later.change"))
+	key := LocalKeyPath(LocalDir, "carol")
+	require.NoError(t, os.Rename(key, "carol"))
+	f.run(0, "chain submit later.change", "harborline chain inherit later")
+	f.start("later")
+	f.run(exitBadInput, "chain inherit later", "only the chain's owner")
+	f.run(exitAborted, "call later transfer to=bob amount=0 --from alice", "chain_closed", "harborline chain inherit")
+	f.run(exitFailed, "account replace bob --from alice", "left out", "later: chain_closed")
+	code, _, said := f.try(f.registration("third", "--keys-from later"))
+	require.NotZero(t, code)
+	require.Contains(t, said, "harborline chain inherit third")
+
+	require.NoError(t, os.Rename("carol", key))
+	f.run(0, "chain inherit later", "later is open")
+	require.Equal(t, []string{"owner bob"}, f.keysOn("later", "alice"))
+	f.run(0, "call later transfer to=bob amount=0 --account alice --from bob")
+}
+
+// listener acts on a command's output while that waits.
+type listener func(text string)
+
+func (l listener) Write(text []byte) (int, error) {
+	l(string(text))
+	return len(text), nil
+}
+
+// runAndAt runs a command that must succeed, and acts once when it writes some words.
+func (f *founder) runAndAt(line, words string, act func()) {
+	acted := false
+	root := &cobra.Command{Use: "harborline"}
+	root.AddCommand(Commands()...)
+	var said strings.Builder
+	out := io.MultiWriter(&said, listener(func(text string) {
+		if strings.Contains(text, words) && !acted {
+			acted = true
+			act()
+		}
+	}))
+	root.SetOut(out)
+	root.SetErr(out)
+	code := Execute(f.Context(), root, strings.Fields(line))
+	require.Zero(f, code, said.String())
+	require.True(f, acted, said.String())
+}
+
+// each makes one call on payments for each of some new accounts.
+func (f *founder) each(accounts int, method string, args any) {
 	var calls errgroup.Group
 	calls.SetLimit(200)
-	for i := range wire.SpanBytes / leastOutcomeBytes {
+	for i := range accounts {
 		calls.Go(func() error {
-			draft := client.Draft{Legs: []client.Leg{{Chain: "payments", Method: "unknown"}}}
-			call, err := client.Build(c.Network(), draft, client.NewKey([32]byte{1, byte(i), byte(i >> 8)}))
+			draft := client.Draft{Legs: []client.Leg{{Chain: "payments", Method: method, Args: args}}}
+			call, err := client.Build(f.client.Network(), draft, client.NewKey([32]byte{1, byte(i), byte(i >> 8)}))
 			if err == nil {
-				_, err = c.Submit(t.Context(), call)
+				_, err = f.client.Submit(f.Context(), call)
 			}
 			return err
 		})
 	}
-	require.NoError(t, calls.Wait())
+	require.NoError(f, calls.Wait())
 }
 
 func TestANewChainInheritsKeysThatAreReplacedWhileTheHistoryIsRead(t *testing.T) {
-	u := newUser(t)
-	c, err := client.Open(u.startNetwork().GenesisPath, client.Options{})
-	require.NoError(t, err)
-	defer c.Close()
-	u.registerAndAt("Reading the history", func() {
-		fillASpan(t, c)
-		u.run(0, "account replace bob --from alice --chains payments")
+	f := newFounder(t)
+	f.runAndAt(f.registration("later", ""), "Reading the history", func() {
+		const leastOutcomeBytes = 100
+		f.each(wire.SpanBytes/leastOutcomeBytes, "unknown", nil) // more than a follower gets at once
+		f.run(0, "account replace bob --from alice --chains payments")
 	})
-	require.Equal(t, []string{"owner bob"}, u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile))
+	require.Equal(t, []string{"owner bob"}, f.firstKeys("later"))
 }
 
-func TestANewChainInheritsKeysThatAreReplacedAfterTheLastRead(t *testing.T) {
-	u := newUser(t)
-	u.startNetwork()
-	u.registerAndAt("Accounts that take their keys", func() { u.run(0, "account replace bob --from alice --chains payments") })
-	var broken error
-	if has := u.firstKeys("later", "executor-*/"+layout.ChainGenesisFile); !slices.Equal(has, []string{"owner bob"}) {
-		broken = fmt.Errorf("the account's keys are %q", has)
-	}
-	knownbug.Shows(t, broken)
+func TestAKeyThatIsReplacedAfterTheLastReadIsReportedAsLeftOut(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "account replace bob --from carol")
+	f.runAndAt(f.registration("later", ""), "Accounts with keys to take", func() {
+		f.start("later")
+		f.run(exitFailed, "account replace bob --from alice", "--chains later")
+	})
+	f.run(0, "account replace bob --from alice --chains later")
+	require.Equal(t, []string{"owner bob"}, f.keysOn("later", "alice"))
 }
 
-// registerAndAt registers the chain "later", which inherits Carol's keys, and acts when the command makes a note.
-func (u *user) registerAndAt(words string, act func()) {
-	program, err := os.Executable()
-	require.NoError(u, err)
-	u.write("data.json", `{"version": 1}`)
-	u.run(0, "account replace bob --from carol --chains payments")
-	acted := false
-	root := &cobra.Command{Use: "harborline"}
-	root.AddCommand(Commands()...)
-	root.SetOut(io.Discard)
-	root.SetErr(listener(func(note string) {
-		if strings.Contains(note, words) {
-			act()
-			acted = true
-		}
-	}))
-	require.Zero(u, Execute(u.Context(), root, strings.Fields("chain register later --data data.json --program "+program)))
-	require.True(u, acted)
+func TestAChangeOfKeysReachesTheChainsThatAreRegisteredMeanwhile(t *testing.T) {
+	f := newFounder(t)
+	f.runAndAt("account replace bob --from alice", "Committed", func() {
+		f.run(0, f.registration("heir", ""))
+		f.start("heir")
+		f.run(0, f.registration("apart", "--inherit-no-keys"))
+		f.start("apart")
+	})
+	require.Equal(t, []string{"owner bob"}, f.keysOn("heir", "alice"))
+	require.Equal(t, []string{"owner bob"}, f.keysOn("apart", "alice"))
 }
 
-func TestAChainPassesOnTheKeysThatItHasInherited(t *testing.T) {
-	u := newUser(t)
-	u.startNetwork()
-	program, err := os.Executable()
-	require.NoError(t, err)
-	u.write("data.json", `{"version": 1}`)
-	source := " --data data.json --program " + program
-	u.run(0, "account replace bob --from alice")
-	u.run(0, fmt.Sprintf("chain register second --executor 127.0.0.1:%d", localnettest.Ports(t))+source)
-	folders, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, "second"), "executor-*"))
-	require.NoError(t, err)
-	executor := &localnet.Node{Name: "second"}
-	executor.Dir, err = filepath.Abs(folders[0])
-	require.NoError(t, err)
-	executor.Settings, err = layout.ReadSettings(executor.Dir)
-	require.NoError(t, err)
-	localnettest.Start(t, &localnet.Net{Nodes: []*localnet.Node{executor}})
-	u.run(0, "chain register third --keys-from second --timeout 2m"+source)
-	require.Equal(t, []string{"owner bob"}, u.firstKeys("third", "executor-*/"+layout.ChainGenesisFile))
-}
-
-func TestOldRulesInTheGenesisDoNotKeepAChainFromInheriting(t *testing.T) {
-	u := newUser(t)
-	require.NoError(t, createLocal(LocalDir, localnettest.Ports(t), ""))
-	genesis, err := os.ReadFile(filepath.Join(LocalDir, layout.GenesisFile))
-	require.NoError(t, err)
-	rules := regexp.MustCompile(`"version": \d+`)
-	require.Regexp(t, rules, string(genesis))
-	u.write(filepath.Join(LocalDir, layout.GenesisFile), rules.ReplaceAllString(string(genesis), `"version": 4`))
-	older, err := layout.ReadNetwork(filepath.Join(LocalDir, layout.GenesisFile))
-	require.NoError(t, err)
-	u.write(localMarkPath(LocalDir), older.ID.String())
-	u.write("data.json", `{"version": 1}`)
-	program, err := os.Executable()
-	require.NoError(t, err)
-	code, _, said := u.try("chain register later --timeout 100ms --out later.change --data data.json --program " + program)
-	require.NotZero(t, code, said)
-	require.Contains(t, said, "the network must answer")
-	require.NoFileExists(t, "later.change")
+func TestALongListOfKeysIsSentBeforeTheExecutorsRun(t *testing.T) {
+	f := newFounder(t)
+	f.each(1000, app.SetKeysCall, app.KeyChange{RemoveAll: true, Add: []app.Grant{{Key: app.Account{1}, Role: app.OwnerKey}}})
+	f.run(0, "account replace bob --from alice")
+	f.run(0, f.registration("later", ""), "payments: 1001")
+	require.Equal(t, []string{"owner bob"}, f.firstKeys("later"))
+	f.run(0, "chain inherit later", "had on later: 1001.")
 }

@@ -70,7 +70,8 @@ func (r *registration) run(in *Invocation, name string, guest func(context.Conte
 		return err
 	}
 	id, _ := n.ChainNamed(name)
-	c := &crew{in: in, chain: id, program: program, guest: guest, nodes: map[sig.PublicKey]*localnet.Node{}}
+	open := func() error { return r.openIfClosed(in, name) }
+	c := &crew{in: in, chain: id, program: program, guest: guest, open: open, nodes: map[sig.PublicKey]*localnet.Node{}}
 	return errors.Join(c.run(newDebugger(in, name)), c.stop())
 }
 
@@ -81,7 +82,8 @@ type crew struct {
 	program string
 	nodes   map[sig.PublicKey]*localnet.Node
 	guest   func(context.Context) error
-	ready   bool // they all have been
+	open    func() error // comes once they are ready
+	ready   bool         // they all have been
 }
 
 func (c *crew) name() string { return c.in.client.Network().Chain(c.chain).Name }
@@ -100,7 +102,9 @@ func (c *crew) run(debug *debugger) error {
 	group, ctx := errgroup.WithContext(c.in.ctx)
 	group.Go(func() error {
 		return c.tend(ctx, debug, func() error {
-			if c.guest == nil {
+			if err := c.open(); err != nil {
+				return err
+			} else if c.guest == nil {
 				return c.greet()
 			}
 			group.Go(func() error { return c.guest(ctx) })

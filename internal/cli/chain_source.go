@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/scaffold"
@@ -89,9 +88,6 @@ func checkGenesis(in *Invocation, program string, data []byte) error {
 	check := exec.CommandContext(in.ctx, program, "check", strconv.Itoa(in.client.Network().ChainCount()+1))
 	check.Stdin = bytes.NewReader(data)
 	if output, err := check.CombinedOutput(); err != nil {
-		if heirs, own, _ := authority.CutHeirs(data); len(heirs) > 0 && checkGenesis(in, program, own) == nil {
-			return badInput("the program cannot start with inherited keys, so the chain was not registered: build it with this release")
-		}
 		return badInput("the chain could not start, so it was not registered: %s",
 			cmp.Or(strings.TrimPrefix(strings.TrimSpace(string(output)), "Error: "), err.Error()))
 	}
@@ -122,7 +118,7 @@ func (s *source) registeredGenesisData(in *Invocation, name string) (data []byte
 	}
 	if err == nil && wire.ChainGenesisDigest(data) != n.Chain(id).Genesis {
 		err = badInput("that is not the genesis data that %s was registered with: name the file with --data. "+
-			"If the chain has inherited keys, that is %s in the folder of one of its executors, or the copy that \"chain register\" wrote",
+			"Each of its executors has it as %s",
 			name, layout.ChainGenesisFile)
 	}
 	return data, err

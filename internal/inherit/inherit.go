@@ -1,7 +1,8 @@
-// Package inherit chooses the keys that a new chain takes from an older one, so that a retired first key does not own its account there.
+// Package inherit chooses the keys that a new chain takes from an older one, so that a stolen first key cannot take its account there.
 package inherit
 
 import (
+	"bytes"
 	"slices"
 
 	"harborline.example/harborline/app"
@@ -11,8 +12,8 @@ import (
 // DefaultSource is the name of the chain that they come from. In a network without it, the first chain that has keys takes its place.
 const DefaultSource = "payments"
 
-// Append adds an account's heirs to a list, by its grants on the older chain. It has none while its first key is an owner there.
-// Sessions are never passed on, since their methods and caps are for one chain.
+// Append adds an account's heirs to a list, by its grants on the older chain. While its first key is an owner there, it passes on only its
+// recovery keys. Sessions are never passed on, since their methods and caps are for one chain.
 func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []authority.Heirs {
 	heirs := authority.Heirs{Account: account}
 	for _, g := range grants {
@@ -24,9 +25,22 @@ func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []a
 		}
 	}
 	if slices.Contains(heirs.Owners, account) {
-		return list
+		if len(heirs.Recovery) == 0 {
+			return list
+		}
+		heirs.Owners = []app.Account{account}
 	}
 	return append(list, heirs)
+}
+
+// Bequests cuts a list that was read at a slot into the arguments of its calls. An empty one has a call too, which opens the chain.
+func Bequests(list []authority.Heirs, slot uint64) (parts []authority.Bequest) {
+	list = slices.SortedFunc(slices.Values(list), func(a, b authority.Heirs) int { return bytes.Compare(a.Account[:], b.Account[:]) })
+	for at := 0; at == 0 || at < len(list); at += authority.MaxHeirs {
+		heirs := list[at:min(at+authority.MaxHeirs, len(list))]
+		parts = append(parts, authority.Bequest{Slot: slot, Before: uint64(at), Total: uint64(len(list)), Heirs: heirs})
+	}
+	return parts
 }
 
 // StateBytes is the most that a list takes of a new chain's limit on state.

@@ -8,13 +8,19 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/wire"
 )
 
 // Needed reports whether a chain wants a pass with a leg. A sponsor's own legs need none.
 func Needed(chain *wire.Chain, leg *wire.Leg) bool {
-	return len(chain.Options.Sponsors) > 0 && !slices.Contains(chain.Options.Sponsors, leg.Signer)
+	return len(chain.Options.Sponsors) > 0 && !slices.Contains(chain.Options.Sponsors, leg.Signer) && !bequeaths(chain, leg)
+}
+
+// bequeaths marks an owner's call with inherited keys. No option of the chain may keep that from opening it.
+func bequeaths(chain *wire.Chain, leg *wire.Leg) bool {
+	return leg.Method == authority.Inherit && leg.Signer == chain.Owner && len(leg.MoreCalls) == 0
 }
 
 // Check holds a leg, whose entry has so many bytes, to its chain's options. It leaves out the pass's signature and its rate.
@@ -27,7 +33,7 @@ func Check(chain *wire.Chain, leg *wire.Leg, bytes int, now wire.Time) *refusal.
 
 func check(chain *wire.Chain, leg *wire.Leg, bytes uint64, now wire.Time) *refusal.Error {
 	switch p, most := leg.Pass, uint64(chain.Options.MaxLegBytes); {
-	case most != 0 && bytes > most:
+	case most != 0 && bytes > most && !bequeaths(chain, leg):
 		return refusal.New(refusal.TooLarge, "the leg has %d bytes with its header, and the chain takes at most %d", bytes, most)
 	case !Needed(chain, leg):
 		return nil

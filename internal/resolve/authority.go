@@ -44,8 +44,33 @@ func (it *item) account() app.Account {
 // changesKeys marks a call whose holds only other changes of the same account's keys wait for, or a session that it grants.
 func (it *item) changesKeys() bool { return it.method == authority.SetKeys }
 
+// bequeaths marks a call that gives accounts the keys of an older chain.
+func (c *Chain) bequeaths(it *item) bool {
+	return it.method == authority.Inherit && !c.quirks().NoBequests
+}
+
+var notTheOwner = reasonOf(app.ErrNotAuthorized.Withf("only the owner of a chain that was registered after the genesis sends inherited keys"))
+
+// awaitsKeys reports whether the chain is closed, and waits for the keys that its accounts inherit.
+func (c *Chain) awaitsKeys() bool {
+	if c.cfg.Inherits && !c.unretired.opened {
+		c.unretired.opened = c.finalValue(authority.OpenedKey) != nil
+		return !c.unretired.opened
+	}
+	return false
+}
+
 // authorize gives a new item the account that its leg names, or else a refusal. It then stays its key's alone.
 func (c *Chain) authorize(it *item, leg *wire.Leg) {
+	if c.bequeaths(it) { // the registry names the owner's key, whatever becomes of that key's account here
+		if leg.Signer != c.cfg.Owner || leg.Account != nil {
+			it.refusal = notTheOwner
+		}
+		return
+	} else if c.awaitsKeys() {
+		it.refusal = reasonOf(app.ErrClosed)
+		return
+	}
 	if leg.Account == nil && !it.changesKeys() && c.ownsItself(&it.signer) {
 		if len(c.revocations.pending) > 0 && c.beingRevoked(it, it.actor()) {
 			it.refusal = keyBeingRevoked
@@ -66,7 +91,7 @@ func (c *Chain) authorize(it *item, leg *wire.Leg) {
 
 // reauthorize has a woken item say no if its key has lost its role.
 func (c *Chain) reauthorize(it *item) {
-	if it.refused() || it.effect.reason.Cause != wire.Committed ||
+	if it.refused() || it.effect.reason.Cause != wire.Committed || c.bequeaths(it) ||
 		(it.agent == nil && c.ownsItself(&it.signer) && !c.beingRevoked(it, it.actor())) {
 		return
 	}
@@ -92,8 +117,9 @@ func (c *Chain) judge(it *item, a *agent) (authority.Role, wire.Reason) {
 // finalValue includes what this slot has made final so far.
 func (c *Chain) finalValue(key string) []byte { return c.keys.read(c.keys.get(key)) }
 
-// unretired remembers which of the counters at authority.RetiredKey are zero. No result depends on it.
+// unretired remembers which of the counters at authority.RetiredKey are zero, and that the chain is open. No result depends on it.
 type unretired struct {
+	opened  bool
 	all     bool
 	buckets *[1 << (8 * authority.BucketBytes) / 64]uint64 // a bit for each; nil until some first key is found retired
 }

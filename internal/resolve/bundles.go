@@ -189,6 +189,8 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 		c.unretired.forget(it.account())
 		c.revocations.changed[it.account()] = true
 		c.setRevoked(it, nil)
+	} else if c.bequeaths(it) {
+		c.unretired = unretired{}
 	}
 	it.stage = done
 	if it.kept {

@@ -40,8 +40,10 @@ type Config struct {
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
 	EVM        wire.EVMOptions
-	DrillEVMID uint64 // as wire.Network gives it
-	Suspended  bool   // every call that the slot orders aborts
+	DrillEVMID uint64      // as wire.Network gives it
+	Suspended  bool        // every call that the slot orders aborts
+	Inherits   bool        // it is closed until its owner has sent the keys that its accounts inherit
+	Owner      app.Account // who may send such keys, or zero if nobody may
 	Limits     Limits
 	KeyCap     KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.

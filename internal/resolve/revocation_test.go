@@ -1,14 +1,12 @@
 package resolve_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/wire"
 )
@@ -123,17 +121,19 @@ func (s *story) useUpReserve() {
 	s.chains[1].fork = nil
 }
 
-func TestAFirstKeyIsReplacedThoughTheReserveIsUsedUp(t *testing.T) {
+// No rule can find room for every free account in a bounded state, so this is a stated limit.
+func TestAFirstChangeOfKeysWaitsForRoomOnceTheReserveIsUsedUp(t *testing.T) {
 	s := newStory(t)
+	s.under(wire.NewestRules)
 	s.useUpReserve()
-	replacement := s.replaceOwners(1)
+	refused := s.replaceOwners(1)
 	s.run(1)
-	var broken error
-	if !s.committed(replacement) {
-		s.expect(replacement, wire.StateFull, 1)
-		broken = errors.New("an account's first change of keys found no room")
-	}
-	knownbug.Shows(t, broken)
+	s.expect(refused, wire.StateFull, s.slot)
+	s.requireCommit(s.tx(1)) // the first key is still the owner
+
+	s.chains[1].configure(func(c *resolve.Config) { c.StateLimit = wire.MaxStateLimit })
+	s.requireCommit(s.replaceOwners(1))
+	s.requireRefusal(s.tx(1), app.ErrNotAuthorized)
 }
 
 // spending has every call count against its session's cap. No change can go ahead of one that holds its cap and has read the time.

@@ -73,7 +73,7 @@ func Query(cfg Config, store Store, now wire.Time, q wire.Question) (_ []byte, _
 	if migrating != nil {
 		return nil, reasonOf(migrating), nil
 	}
-	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier}
+	in := app.Invocation{Chain: cfg.Chain, Time: now, Earlier: cfg.Earlier, Inherits: cfg.Inherits}
 	if cfg.runsEVM() {
 		blocks := blocksIn(state)
 		in.EVM = app.EVMSetting{ChainID: cfg.EVM.ChainID, DrillID: cfg.DrillEVMID, Block: blocks.NumberAt(now)}

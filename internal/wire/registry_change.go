@@ -327,7 +327,7 @@ func (r *roster) checkEntry(old *entry, chain *Chain) error {
 		}
 		last = u
 	}
-	return errors.Join(checkStateLimit(chain), chain.Options.check(), r.checkEVM(old, chain.Options.EVM))
+	return errors.Join(checkStateLimit(chain), chain.Options.check(), r.checkEVM(old, chain.Options.EVM), r.checkKeysFrom(old, chain.Options))
 }
 
 // checkSuccession keeps the past as it was: nothing may change that a slot up to this one depended on.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type ChainOptions struct {
 	// MaxLegBytes, unless zero, bounds an entry of the chain's sections.
 	MaxLegBytes uint32     `json:"max_leg_bytes,omitempty"`
 	EVM         EVMOptions `json:"evm,omitzero"`
+	// KeysFrom, unless zero, is the chain whose accounts' keys this one inherits. It takes no other call until its owner has sent them.
+	KeysFrom ChainID `json:"keys_from,omitempty"`
 	// Unknown has the options that later releases add, encoded. Clients hash them and go on. Nodes admit none.
 	Unknown []byte `json:"unknown,omitempty"`
 }
@@ -67,9 +70,26 @@ func (r *roster) checkEVM(old *entry, o EVMOptions) error {
 	return nil
 }
 
+// checkKeysFrom holds a chain's KeysFrom to its rules. old is the entry that it replaces.
+func (r *roster) checkKeysFrom(old *entry, o ChainOptions) error {
+	switch {
+	case old != nil && o.KeysFrom != old.Options.KeysFrom:
+		return errors.New("the chain that another inherits keys from never changes")
+	case old != nil || o.KeysFrom == 0:
+		return nil
+	case !r.lineup.rules.Since6():
+		return fmt.Errorf("version %d of the rules has no chain that waits for inherited keys", r.lineup.rules)
+	case int(o.KeysFrom) > len(r.chains):
+		return fmt.Errorf("there is no chain %d to inherit keys from", o.KeysFrom)
+	case o.EVM.ChainID != 0 || r.chains[o.KeysFrom-1].Options.EVM.ChainID != 0:
+		return errors.New("an EVM chain neither inherits keys nor passes them on")
+	}
+	return nil
+}
+
 // IsZero reports whether no option is set.
 func (o ChainOptions) IsZero() bool {
-	return len(o.Sponsors) == 0 && o.MaxLegBytes == 0 && o.EVM == EVMOptions{} && len(o.Unknown) == 0
+	return len(o.Sponsors) == 0 && o.MaxLegBytes == 0 && o.EVM == EVMOptions{} && o.KeysFrom == 0 && len(o.Unknown) == 0
 }
 
 func (o ChainOptions) check() error {
@@ -94,7 +114,26 @@ func (o *ChainOptions) Code(c *codec.Coder) {
 	codec.Uint(c, &o.EVM.ChainID)
 	codec.Uint(c, &o.EVM.BlockMillis)
 	codec.Uint(c, &o.EVM.GasPerSecond)
-	c.Bytes(&o.Unknown, MaxHistoryBytes)
+	o.codeLater(c)
+}
+
+// keysFromMark begins KeysFrom, which is among the bytes that the clients of earlier releases take for unknown options.
+const keysFromMark, keysFromBytes = 'k', 5
+
+func (o *ChainOptions) codeLater(c *codec.Coder) {
+	later := o.Unknown
+	if o.KeysFrom != 0 {
+		later = append(binary.BigEndian.AppendUint32([]byte{keysFromMark}, uint32(o.KeysFrom)), later...)
+	}
+	if c.Bytes(&later, MaxHistoryBytes); !c.Decoding() {
+		return
+	}
+	if o.KeysFrom, o.Unknown = 0, later; len(later) >= keysFromBytes && later[0] == keysFromMark {
+		o.KeysFrom = ChainID(binary.BigEndian.Uint32(later[1:]))
+	}
+	if o.KeysFrom != 0 {
+		o.Unknown = append([]byte(nil), later[keysFromBytes:]...)
+	}
 }
 
 func (ch *Chain) codeWithOptions(c *codec.Coder) {

@@ -84,3 +84,17 @@ func FuzzSizedChanges(f *testing.F) {
 		}
 	}, seeds...)
 }
+
+func TestTheSourceOfKeysIsAnUnknownOptionToInstalledClients(t *testing.T) {
+	options := wire.ChainOptions{KeysFrom: 2}
+	encoded := codec.Encode(&options)
+	require.Equal(t, codec.Encode(&wire.ChainOptions{Unknown: []byte("k\x00\x00\x00\x02")}), encoded)
+	for _, options := range []wire.ChainOptions{options, {KeysFrom: 1, Unknown: []byte("later")}, {Unknown: []byte("k\x00\x00\x00\x00")}} {
+		var decoded wire.ChainOptions
+		require.NoError(t, codec.Decode(codec.Encode(&options), &decoded))
+		require.Equal(t, options, decoded)
+	}
+	change := wire.Change{Revision: 1, Chain: *network.Chain(1)}
+	change.Chain.Options = options
+	require.ErrorContains(t, network.Allows(&wire.SignedChange{Change: change}, 1, 0), "never changes")
+}

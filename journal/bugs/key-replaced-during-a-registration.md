@@ -7,7 +7,7 @@ The same happened without `--out`, if it did so while the command read a long hi
 
 **Cause.** [The inherited keys](replaced-key-owns-a-later-chain.md) were those of the slot in which `chain register` began, and nothing looked again.
 
-**Fix.** The file names the older chain and a digest of its keys. Every `submit` reads them again, and sends nothing if they differ. A file that names none is held to the default chain, which covers
+**The first fix.** The file names the older chain and a digest of its keys. Every `submit` reads them again, and sends nothing if they differ. A file that names none is held to the default chain, which covers
 one that release 0.4.0 wrote. The search of the history ends with a short pass over what came meanwhile.
 
 | what lost | why |
@@ -20,8 +20,4 @@ one that release 0.4.0 wrote. The search of the history ends with a short pass o
 **Cost.** `chain submit` needs the older chain, and reads its history if it has retired any key. Anyone can force the choice between signing again and `--stale-keys`.
 Release 0.4.0 cannot sign a file that has the new field.
 
-**Still open.** A key that is replaced between the last read and the registration's slot is missed. Only the log could close that gap, and sequencers know no chain's state.
-The field is not signed, so it guards against no one who holds the file.
-
-**Tests.** `TestARegistrationIsNotSentOnceItsInheritedKeysHaveChanged` and `TestANewChainInheritsKeysThatAreReplacedWhileTheHistoryIsRead` in `internal/cli`. A part of the first, on the refusal that anyone can cause, is expected to fail.
-So is `TestANewChainInheritsKeysThatAreReplacedAfterTheLastRead`.
+**What that left.** A key that was replaced between the last read and the registration's slot was missed. [Closed chains](../closed-chains.md) replaced this fix, and have its tests.

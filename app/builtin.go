@@ -1,0 +1,22 @@
+package app
+
+import (
+	"harborline.example/harborline/internal/authority"
+	"harborline.example/harborline/internal/quirk"
+)
+
+// lacksBuiltIn reports whether a name is that of a call which every chain has, but only under later rules.
+func lacksBuiltIn(q *quirk.Set, name string) bool {
+	switch name {
+	case SetKeysCall:
+		return q.NoKeys
+	case authority.Inherit:
+		return q.NoBequests
+	}
+	return false
+}
+
+// standsAlone reports whether a call must be its leg's only one. Hosts know such a call by the leg's first method.
+func standsAlone(q *quirk.Set, name string) bool {
+	return name == SetKeysCall || (name == authority.Inherit && !lacksBuiltIn(q, name))
+}
