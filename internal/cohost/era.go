@@ -68,6 +68,7 @@ func (c *Core) Respond(question wire.Message, answer func(wire.Message)) {
 		}
 		if own != nil && len(state.Seats) < wire.MaxSharedSeats {
 			state.Slot, state.Time = max(state.Slot, own.Slot), max(state.Time, own.Time)
+			state.Finalization = wire.LaterDecision(state.Finalization, own.Finalization)
 			state.Seats = append(state.Seats,
 				wire.SeatLogState{Chain: s.self.Chain, Slot: own.Slot, Time: own.Time, Complete: own.Complete, Owed: own.Owed})
 		}

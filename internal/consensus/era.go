@@ -108,6 +108,9 @@ func (e *Engine) Notarized() (highest wire.View) {
 	if e.floor > e.Final().View {
 		highest = e.floor
 	}
+	if d := e.rollCall.proven; d != nil && d.Ballot.View > e.Final().View {
+		highest = max(highest, d.Ballot.View)
+	}
 	for view := range e.rounds {
 		if _, notarized := e.notarized(view); notarized && view > e.Final().View {
 			highest = max(highest, view)

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -70,6 +71,29 @@ func TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout(t *testing.T) {
 	require.False(t, forgets(0))
 }
 
+// requireRecoveryIsTold requires that a witness proves a block past the sequencers' log, and that no sequencer denies it.
+func (w *world) requireRecoveryIsTold() {
+	var proven *wire.Decision
+	var sequencers []*wire.LogState
+	for _, n := range w.Nodes() {
+		if n.Up() {
+			node.Respond(n.Core, n.Network, new(wire.AskLogState), func(m wire.Message) {
+				if state := m.(*wire.LogState); n.ID.Role == wire.RoleSequencer {
+					sequencers = append(sequencers, state)
+				} else {
+					proven = wire.LaterDecision(proven, state.Finalization)
+				}
+			})
+		}
+	}
+	require.NotNil(w.t, proven)
+	require.Len(w.t, sequencers, w.Network.Sequencers().Size())
+	for _, state := range sequencers {
+		require.Greater(w.t, proven.Ballot.View, state.Tip.View())
+		require.Equal(w.t, proven.Ballot.View, state.Notarized)
+	}
+}
+
 func TestOneWitnessOfALaterSlotKeepsSequencersOnOldDisksWaiting(t *testing.T) {
 	for name, stage := range map[string]func(w *world) (mend func()){
 		"an executor that starts late, and loads for long": func(w *world) func() {
@@ -92,6 +116,7 @@ func TestOneWitnessOfALaterSlotKeepsSequencersOnOldDisksWaiting(t *testing.T) {
 			w.Run(15 * time.Second)
 			require.Zero(t, w.signers())
 			require.Contains(t, log.String(), "an executor or a gateway has read slots")
+			w.requireRecoveryIsTold()
 
 			mend()
 			w.start(w.Network.Nodes()...)

@@ -187,8 +187,24 @@ func (s *Survey) lossless(end *End) bool {
 			return false
 		}
 	}
+	if s.WitnessPast(end) != nil {
+		return false
+	}
 	vouches := func(v *Survivor) bool { return v.Whole && v.Notarized <= end.View() }
 	return len(Undone(s.Network, end.Last().Slot)) == 0 && count(n.Sequencers(), vouches) > n.Sequencers().Absent
+}
+
+// WitnessPast returns a gateway or an executor that proves a final block past an end, or nil. One is enough, since a quorum of
+// sequencers has signed its proof. Only the present epoch counts: an earlier era may have given its blocks up already.
+func (s *Survey) WitnessPast(end *End) *Survivor {
+	n := s.Network
+	for i, v := range s.Survivors {
+		if d := v.Finalization; d != nil && d.Ballot.Kind == wire.Finalize && d.Ballot.View > end.View() &&
+			d.Ballot.View.Epoch() == n.Epoch() && n.Sequencers().Verify(d.Ballot.Digest(n), d.Votes) == nil {
+			return &s.Survivors[i]
+		}
+	}
+	return nil
 }
 
 // Undone lists the known changes that blocks after a slot have admitted.

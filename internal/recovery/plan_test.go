@@ -89,6 +89,21 @@ func TestAPlanAdmitsToALossUnlessEnoughWholeSequencersAndStorageDenyIt(t *testin
 	}
 }
 
+func TestOneProofOfALaterSlotMakesAPlanAdmitToALoss(t *testing.T) {
+	for _, role := range []wire.Role{wire.RoleExecutor, wire.RoleGateway} {
+		s := newStage(t)
+		isLossless := func(slot wire.Slot, votes int) bool {
+			final := s.end(slot).Final
+			final.Finality.Votes = final.Finality.Votes[:votes]
+			s.each(role, 0, 1, func(l *wire.LogState) { l.Finalization = final.Finality.Decision(&final.Header) })
+			return s.plan(recovery.Wishes{}).Era.Lossless
+		}
+		require.True(t, isLossless(lastSlot, 5))
+		require.True(t, isLossless(lastSlot+1, 4), "that is no quorum")
+		require.False(t, isLossless(lastSlot+1, 5))
+	}
+}
+
 func TestNoPlanIsDatedByClocksThatTheSequencersOrTheAdminsContradict(t *testing.T) {
 	s := newStage(t)
 	s.restore(500)

@@ -40,7 +40,7 @@ func (s *LogState) OfSeat(chain ChainID) *LogState {
 	if len(s.Seats) == 0 {
 		return s
 	}
-	own := &LogState{Era: s.Era, Clock: s.Clock}
+	own := &LogState{Era: s.Era, Clock: s.Clock, Finalization: s.Finalization}
 	for _, seat := range s.Seats {
 		if seat.Chain == chain {
 			own.Slot, own.Time, own.Complete, own.Owed = seat.Slot, seat.Time, seat.Complete, seat.Owed
@@ -49,7 +49,7 @@ func (s *LogState) OfSeat(chain ChainID) *LogState {
 	return own
 }
 
-// LogState answers AskLogState. All but Tip is the node's word alone.
+// LogState answers AskLogState. All but Tip and Finalization is the node's word alone.
 type LogState struct {
 	Era   sig.Hash
 	Clock Time // of its machine
@@ -62,6 +62,8 @@ type LogState struct {
 
 	// Seats has the same of each chain that a shared executor runs.
 	Seats []SeatLogState
+	// Finalization is the newest that a gateway or an executor has, or nil. After a restart, an executor's may be past its Slot.
+	Finalization *Decision
 
 	// The rest is only a sequencer's, but a storage node also Lacks what it has held and may no longer be able to read.
 
@@ -147,6 +149,7 @@ func (s *LogState) Code(c *codec.Coder) {
 		codec.Uint(c, &seat.Complete)
 		codec.Uint(c, &seat.Owed)
 	})
+	codec.Optional(c, &s.Finalization)
 	c.Bool(&s.Whole)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Lacks)

@@ -25,6 +25,10 @@ A sequencer that would restart the log asks all executors and gateways, and wait
 
 **A mistake on the way.** The first form changed what `Notes.Commit` takes, and so stored the notes of outcomes that were signed ahead without their checksums. `TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead` found it.
 
+**A second one.** The waiting sequencers' logs point to `recover`, whose plan then said that no slot was lost. The admins signed it without naming a loss, and the executors dropped confirmed payments.
+A test on real processes found that. The plan went by the slots that nodes report, and a restarted executor reports only how far it has replayed. A witness now gives the survey its finalization too, so this holds even
+while too few sequencers run for a roll call. A sequencer that has heard the proof also refuses a plan that claims to lose nothing. `scripts/recovery/run old-disks-hide-a-loss` holds it.
+
 **Left.** If every witness is away, old disks are byte for byte an earlier blackout in which those nodes died, after which the log must go on. A call that is only saved has no witness on a disk.
 An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/faults.md#disks) have these.
 
