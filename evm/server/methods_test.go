@@ -196,7 +196,7 @@ func TestFiltersGiveAllLogsThatOneAnswerHasNoRoomFor(t *testing.T) {
 			l.slot(time.Second, outcomes...)
 			s.follow(l)
 			got := make([]int, c.filters)
-			for range c.filters * c.logs {
+			for range 11 { // a poll alone has room for four such logs, and each of three in a batch for at least one
 				clear(pages)
 				require.NoError(t, poller.BatchCall(polls))
 				for i, page := range pages {

@@ -19,6 +19,7 @@ for i in 0 1 2; do seats+=(--executor "$(successor executor-evm-$i $((13000 + 2 
 "$H" chain register evm --program "$BIN/harborline-evm" --data evm.json --evm-id 7 --key ana "${seats[@]}" > /dev/null || die "registering"
 NODES=$(ls net/nodes); start $(of executor-evm); serve 0; serve 1
 within 60 lands $first || die "the first payment: $(brief < receipt)"
+ready 60 $NODES || die "not ready: $(unready $NODES)" # or the backup is not whole
 back_up
 lands $lost && within 30 shows 1 0x3 || die "the second payment: $(brief < receipt)"
 stop TERM server-1 $NODES
