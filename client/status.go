@@ -10,6 +10,7 @@ import (
 // Status is one gateway's view of the network. Nothing in it is verified.
 type Status struct {
 	Gateway  int
+	Zone     string // in the gateway's settings, if any
 	Ready    bool
 	Slot     Slot
 	Time     time.Time // of Slot
@@ -39,6 +40,8 @@ type NodeStatus struct {
 	Backfilling bool
 	// ArchiveUnreadDays is how long the archived file that it read longest ago has gone unread. Only a read shows rot.
 	ArchiveUnreadDays int
+	// Zone is the one that it last named, if any.
+	Zone string
 }
 
 // ChainStatus is how well a chain keeps up.
@@ -66,7 +69,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 	s := &Status{
 		Gateway: gateway, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
 		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
-		Received: time.Now(),
+		Received: time.Now(), Zone: reply.GetZone(),
 	}
 	if s.Clock = s.Received; reply.GetClock() != nil {
 		s.Clock = reply.GetClock().AsTime()
@@ -87,7 +90,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 		s.Nodes = append(s.Nodes, NodeStatus{
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
 			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(), Backfilling: node.GetBackfilling(),
-			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()),
+			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()), Zone: node.GetZone(),
 		})
 	}
 	return s

@@ -160,9 +160,14 @@ type (
 	//		Params  Params
 	//		Registry
 	//		Admins Admins
+	//		// Quorums has its name in the file for the Go clients of release 0.5.0, which refuse an unknown field by quoting its name.
+	//		Quorums Quorums
 	//		// Drill marks the file of a copy on which a recovery is rehearsed. The id does not cover it.
 	//		Drill bool
 	//	}
+	//
+	//	// SmallestGroup is the size of the smallest storage group of the genesis.
+	//	func (*Genesis) SmallestGroup() int
 	//
 	//	// Params are the rules that every node must share.
 	//	type Params struct {
@@ -199,11 +204,25 @@ type (
 	//		Chains     []Chain
 	//	}
 	//
+	//	// Quorums are those that a genesis states in place of the usual ones.
+	//	type Quorums struct {
+	//		Sequencers Bounds
+	//		// Storage is stated for the smallest group of the genesis.
+	//		Storage Bounds
+	//	}
+	//
 	//	// Gateway is a node that clients talk to.
 	//	type Gateway struct {
 	//		Member
 	//		URL   string
 	//		Quota uint64
+	//	}
+	//
+	//	// Bounds are the quorum and the bound on liars of a committee of one size.
+	//	type Bounds struct {
+	//		Size   uint8
+	//		Quorum uint8
+	//		Liars  uint8
 	//	}
 	Genesis = wire.Genesis
 	// Network is a checked Genesis.

@@ -245,7 +245,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		return nil, err
 	}
 	reply := &pb.StatusResponse{
-		NetworkId: s.network.ID.String(), Seat: new(uint32(s.seat)), Ready: status.Ready, Slot: uint64(status.Slot),
+		NetworkId: s.network.ID.String(), Seat: new(uint32(s.seat)), Ready: status.Ready, Slot: uint64(status.Slot), Zone: status.Zone,
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
 		Clock: timestamppb.Now(), Connections: uint32(s.guard.Connections()), ConnectionLimit: uint32(s.guard.Room().Connections),
 	}
@@ -269,7 +269,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
 			ArchiveCrowded: node.ArchiveCrowded, Backfilling: node.Backfilling, Outdated: s.outdated(node.Node),
-			ArchiveUnreadDays: node.ArchiveUnreadDays,
+			ArchiveUnreadDays: node.ArchiveUnreadDays, Zone: node.Zone,
 		})
 	}
 	return reply, nil

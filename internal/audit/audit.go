@@ -129,7 +129,7 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 	}
 	for i := range o.Slice.Batches {
 		b, invalid := &o.Slice.Batches[i], 0
-		if err = checkCertificate(b); err == nil && a.source.Network().GivenUp(slot, b.Header.Coding.Group, b.Root) != 0 {
+		if err = checkCertificate(a.source.Network(), b); err == nil && a.source.Network().GivenUp(slot, b.Header.Coding.Group, b.Root) != 0 {
 			a.update(func(r *Report) { r.GivenUp++ })
 			continue
 		} else if err == nil {
@@ -148,9 +148,8 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 
 type unproven struct{ error }
 
-func checkCertificate(b *wire.OrderedBatch) error {
-	coding := b.Header.Coding
-	quorum := int(coding.Shards) - int(coding.Needed) + 1
+func checkCertificate(n *wire.Network, b *wire.OrderedBatch) error {
+	quorum := n.GroupThresholds(int(b.Header.Coding.Shards)).Quorum
 	if signers := len(slices.Compact(slices.Sorted(slices.Values(b.Signers)))); signers < quorum {
 		return unproven{fmt.Errorf("its certificate has %d storage nodes, and needs %d", signers, quorum)}
 	}

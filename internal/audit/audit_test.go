@@ -75,3 +75,10 @@ func TestAnAuditThatEndsEarlyIsNotSound(t *testing.T) {
 	}
 	require.Len(t, l.audit(t.Context()).Problems, MaxProblems)
 }
+
+func TestACertificateNeedsTheNetworksOwnQuorum(t *testing.T) {
+	header := wire.BatchHeader{Coding: wire.Coding{Needed: 4, Shards: 12}}
+	b := &wire.OrderedBatch{Root: header.Root(), Header: header, Signers: []uint8{0, 1, 2, 3, 4, 5, 6, 7}}
+	require.NoError(t, checkCertificate(sim.InThreeZones(), b))
+	require.ErrorContains(t, checkCertificate(sim.NewNetwork(sim.FullShape), b), "needs 9")
+}

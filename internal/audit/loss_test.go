@@ -292,3 +292,12 @@ func TestBatchesNextToLostSlotsCanBeGivenUp(t *testing.T) {
 		require.Equal(t, []wire.LostSpan{{First: 3, Last: 3}, {First: 5, Last: 5}, {First: 8, Last: 8}}, found.Spans)
 	})
 }
+
+func TestABatchThatAQuorumOfEightLacksIsNotLost(t *testing.T) {
+	r := newRuin()
+	r.n = sim.InThreeZones()
+	r.order(ruined{0, 8})
+	found, err := r.find(t)
+	require.NoError(t, err)
+	require.Zero(t, found.Count)
+}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"harborline.example/harborline/internal/bench/workload"
 	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/wire"
 )
 
 func TestRolesGoToTheirOwnHosts(t *testing.T) {
@@ -25,7 +27,7 @@ func TestRolesGoToTheirOwnHosts(t *testing.T) {
 		ExecutorHosts: []string{"e1", "e2", "e3", "e4", "e5", "e6", "e7"},
 		ChainHosts:    map[string][]string{"exchange-0": {"x1", "x2", "x3"}}, Gateways: 4, StorageGroups: 2,
 	}
-	require.NoError(t, fleet.check(source))
+	require.NoError(t, fleet.check(w, source))
 	placed := fleet.place(w, source, chains)
 	require.Equal(t, []string{"q1", "q2", "q1", "q2", "q1", "q2", "q1"}, placed.Sequencers)
 	require.Equal(t, []string{"g1", "g2", "g3", "g1"}, placed.Gateways)
@@ -44,5 +46,25 @@ func TestRolesGoToTheirOwnHosts(t *testing.T) {
 	}
 
 	fleet.ChainHosts["exchange-9"] = []string{"x1"}
-	require.ErrorContains(t, fleet.check(source), `no chain "exchange-9"`)
+	require.ErrorContains(t, fleet.check(w, source), `no chain "exchange-9"`)
+}
+
+func TestAFleetKeepsToTheWorkloadsZones(t *testing.T) {
+	w, err := workload.Load("../../workloads/three-zones-small.toml")
+	require.NoError(t, err)
+	source, err := newSource(w)
+	require.NoError(t, err)
+	fleet := Fleet{Hosts: []string{"a1", "b1", "c1", "a2", "b2"}, Gateways: 4, StorageGroups: 2}
+	require.NoError(t, fleet.check(w, source))
+	placed := fleet.place(w, source, []layout.Chain{{Name: "one"}, {Name: "two"}})
+	n, err := layout.Preview(placed)
+	require.NoError(t, err)
+	require.Equal(t, []int{6, 8}, []int{n.Sequencers().Quorum, n.Group(1).Quorum})
+	for _, c := range []*wire.Committee{n.Sequencers(), n.Group(0), n.Group(1), n.Gateways(), n.Executors(1), n.Executors(2)} {
+		for i, member := range c.Members {
+			require.Equal(t, fmt.Sprint(i%3), placed.ZoneOf(member), n.Name(c.Nodes[i]))
+		}
+	}
+	fleet.GatewayHosts = []string{"a1", "a2", "b1"}
+	require.ErrorContains(t, fleet.check(w, source), "some zone has none of [a1 a2 b1]")
 }

@@ -172,6 +172,9 @@ func (r *registration) register(in *Invocation, name, program string) error {
 	}
 	use := func(members []wire.Member) error {
 		chain.Executors = members
+		if err := in.noteChainZones(in.client.Network().Clone(), 0, &chain); err != nil {
+			return err
+		}
 		return r.carryOut(in, wire.Change{Chain: chain})
 	}
 	if r.shared != "" {
@@ -214,6 +217,7 @@ func chainRegisterCommand() *cobra.Command {
 		return r.open(in, args[0], untilSaved)
 	})
 	r.approval.addFlags(cmd)
+	addZoneFlag(cmd)
 	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
 	cmd.Flags().StringArrayVar(&r.executors, "executor", nil, executorUsage+"; repeatable (default three here)")
@@ -250,6 +254,9 @@ func revising(cmd *cobra.Command, edit func(in *Invocation, r *revision, args []
 		r.chain = *n.Chain(r.id)
 		r.done = func() error {
 			r.chain.Upgrades = r.chain.Upgrades[max(len(r.chain.Upgrades)-wire.MaxUpgrades, 0):]
+			if err := in.noteChainZones(n, r.id, &r.chain); err != nil {
+				return err
+			}
 			return a.carryOut(in, wire.Change{Revision: n.Revision(r.id) + 1, Chain: r.chain})
 		}
 		return edit(in, r, args[1:])
@@ -364,6 +371,7 @@ func chainReplaceCommand() *cobra.Command {
 	from.addDataFlags(cmd)
 	cmd.Flags().StringVar(&executor, "executor", "", executorUsage+" (default a new one on loopback)")
 	cmd.Flags().StringVar(&shared, "shared", "", sharedUsage)
+	addZoneFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("executor", "shared")
 	return cmd
 }

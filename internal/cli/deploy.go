@@ -15,10 +15,12 @@ import (
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/system"
+	"harborline.example/harborline/internal/wire"
 )
 
 func initCommand() *cobra.Command {
-	return plain(&cobra.Command{
+	var acceptZoneLoss bool
+	cmd := plain(&cobra.Command{
 		Use:     "init TOPOLOGY.toml FOLDER",
 		Short:   "Make a network's genesis and each node's folder from a topology file",
 		Example: "  harborline init topology.toml net",
@@ -31,6 +33,10 @@ func initCommand() *cobra.Command {
 		if err := refuseLocalKeys(topology); err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
+		zones, err := in.judgeZones(topology, acceptZoneLoss)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
 		network, err := layout.Create(args[1], topology)
 		if err != nil {
 			return fmt.Errorf("creating the network of %s: %w", args[0], err)
@@ -38,11 +44,20 @@ func initCommand() *cobra.Command {
 		if len(topology.Admins) == 0 {
 			in.note("The topology names no admins, so this network can never add or replace a node, or add a chain.")
 		}
+		if network.Genesis.Quorums != (wire.Quorums{}) {
+			in.note("%s", describeQuorums(network))
+		}
 		nodes := len(network.Nodes())
-		return in.Print(map[string]any{"network": network.ID, "nodes": nodes, "folder": args[1]}, func(w io.Writer) {
+		result := map[string]any{"network": network.ID, "nodes": nodes, "folder": args[1]}
+		if len(zones) > 0 {
+			result["zones"] = zones
+		}
+		return in.Print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Created network %s with %d nodes in %s.\n", network.ID, nodes, args[1])
 		})
 	})
+	cmd.Flags().BoolVar(&acceptZoneLoss, "accept-zone-loss", false, "create the network though the loss of a zone would stop some of it")
+	return cmd
 }
 
 // refuseLocalKeys keeps out the accounts of the local network that the user's other commands would go to.
@@ -92,6 +107,7 @@ func keygenCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&node.Address, "address", "", "where other nodes reach it; its metrics take the next port")
 	flags.StringVar(&node.URL, "url", "", "for a gateway, where clients reach it")
+	flags.StringVar(&node.Zone, "zone", "", "the zone of its host")
 	flags.BoolVar(&node.RemoteMetrics, "remote-metrics", false, "let other hosts read its metrics and health")
 	flags.BoolVar(&node.Shared, "shared", false, "make a shared executor, which runs many chains")
 	flags.StringVar(&genesis, "genesis", "", "the network's genesis `file`, if there is one yet")

@@ -130,6 +130,9 @@ func changingMembers(
 		if err := edit(in, n, &change, args); err != nil {
 			return err
 		}
+		if err := in.noteLineupZones(n, &change); err != nil {
+			return err
+		}
 		return a.carryOut(in, change)
 	})
 }
@@ -182,6 +185,7 @@ func memberReplaceCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().StringVar(&url, "url", "", urlUsage)
+	addZoneFlag(cmd)
 	return cmd
 }
 
@@ -214,6 +218,7 @@ func memberAddCommand() *cobra.Command {
 		return parseMember(args[1], &c.Seat.Member)
 	})
 	cmd.Flags().StringVar(&url, "url", "", urlUsage)
+	addZoneFlag(cmd)
 	return cmd
 }
 
@@ -263,6 +268,7 @@ func memberSetCommand() *cobra.Command {
 	cmd.Flags().StringVar(&set.Address, "address", "", "HOST:PORT, where other nodes reach it")
 	cmd.Flags().StringVar(&set.URL, "url", "", urlUsage)
 	cmd.Flags().Uint64Var(&set.Quota, "quota", 0, "a gateway's bytes a second; 0 is no limit")
+	addZoneFlag(cmd)
 	return cmd
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func memberAddGroupCommand() *cobra.Command {
-	return changingMembers(&cobra.Command{
+	cmd := changingMembers(&cobra.Command{
 		Use:   "add-group KEY@HOST:PORT...",
 		Short: "Add a group of storage nodes",
 		Long: "Add a group of storage nodes. It takes no batches yet: start its nodes, and then put it in use with\n" +
@@ -26,6 +26,8 @@ func memberAddGroupCommand() *cobra.Command {
 		}
 		return err
 	})
+	addZoneFlag(cmd)
+	return cmd
 }
 
 func memberUseGroupsCommand() *cobra.Command {

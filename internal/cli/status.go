@@ -40,21 +40,29 @@ func statusCommand() *cobra.Command {
 
 // askStatus asks every gateway, and fails if none answers.
 func (in *Invocation) askStatus(ctx context.Context, n *client.Network) (*health.Report, error) {
-	statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
-	var asking sync.WaitGroup
-	for i := range statuses {
-		asking.Go(func() { statuses[i], errs[i] = in.client.Status(ctx, client.Via(i)) })
-	}
-	asking.Wait()
+	statuses, errs := in.askGateways(ctx, n)
 	if v := health.Diagnose(n, statuses); v != nil {
 		return v, nil
 	}
 	return nil, errs[n.Gateways().Held()[0].Index]
 }
 
+// askGateways returns a status or an error for each gateway's seat.
+func (in *Invocation) askGateways(ctx context.Context, n *client.Network) ([]*client.Status, []error) {
+	statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
+	var asking sync.WaitGroup
+	for i := range statuses {
+		asking.Go(func() { statuses[i], errs[i] = in.client.Status(ctx, client.Via(i)) })
+	}
+	asking.Wait()
+	return statuses, errs
+}
+
+// statusPatience bounds a question for the status that another command asks. A gateway takes half of it to find a node silent.
+const statusPatience = 3 * time.Second
+
 // explain adds what status finds to an error that is only a symptom.
 func (in *Invocation) explain(err error) error {
-	const patience = 3 * time.Second // a gateway takes half of it to find a node silent
 	if err == nil {
 		return nil
 	}
@@ -62,7 +70,7 @@ func (in *Invocation) explain(err error) error {
 	if !slices.Contains(symptomCodes, client.Code(f.Code)) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(in.ctx, min(patience, in.timeout))
+	ctx, cancel := context.WithTimeout(in.ctx, min(statusPatience, in.timeout))
 	defer cancel()
 	v, _ := in.askStatus(ctx, in.client.Network().Clone())
 	if v == nil || v.Serving {

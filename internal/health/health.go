@@ -92,6 +92,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	v.checkQuotas(n)
 	v.checkLinks(n, statuses, nodes.answering)
 	v.checkArchives(nodes)
+	v.checkZones(n, PlacementOf(n, statuses), nodes.answering)
 	return v
 }
 

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -31,6 +32,7 @@ type Report struct {
 	Problems []string    `json:"problems"`
 	Roles    []Group     `json:"roles"`
 	Chains   []Chain     `json:"chains"`
+	Zones    []Zone      `json:"zones,omitempty"`
 
 	Faults    []string `json:"-"` // those problems that stop something
 	LogStands bool     `json:"-"` // or seems to
@@ -76,6 +78,12 @@ func (v *Report) Write(w io.Writer) {
 	fmt.Fprint(table, "\nchain\texecutors\tneeded\tslots behind\twho may write\tstate\n")
 	for _, c := range v.Chains {
 		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", c.Name, c.Answering, c.Size, c.Needed, c.LagSlots, c.writers(), c.State)
+	}
+	if len(v.Zones) > 0 {
+		fmt.Fprint(table, "\nzone\tnodes\tits loss would stop\n")
+	}
+	for _, z := range v.Zones {
+		fmt.Fprintf(table, "%s\t%d\t%s\n", z.Name, z.Nodes, cmp.Or(z.stopped(), "nothing"))
 	}
 	_ = table.Flush()
 }

@@ -22,6 +22,8 @@ type NewNode struct {
 	// URL is where clients reach a gateway. The gateway listens on the URL's port if that is on its own host, and
 	// otherwise, as behind a proxy, on the port before Address's.
 	URL string
+	// Zone, if set, goes into its settings.
+	Zone string
 	// RemoteMetrics lets other hosts read its metrics and health.
 	RemoteMetrics bool
 	// Shared makes it a shared executor.
@@ -78,13 +80,16 @@ func (n NewNode) draft() (*draftFolder, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := CheckZone(n.Zone); n.Zone != "" && err != nil {
+		return nil, err
+	}
 	listen, admin := host, host
 	if !isLoopback(host) {
 		if listen, admin = "0.0.0.0", "127.0.0.1"; n.RemoteMetrics {
 			admin = listen
 		}
 	}
-	settings := Settings{Listen: joinAddress(listen, port), Admin: joinAddress(admin, port+1), Shared: n.Shared}
+	settings := Settings{Listen: joinAddress(listen, port), Admin: joinAddress(admin, port+1), Zone: n.Zone, Shared: n.Shared}
 	if n.URL != "" {
 		u, err := parseURL(n.URL)
 		if err != nil {

@@ -45,6 +45,9 @@ func newPlan(t *Topology) (_ *plan, err error) {
 	if g.Storage, err = p.addNodes("storage", t.Storage); err != nil {
 		return nil, err
 	}
+	if err := p.setQuorums(); err != nil {
+		return nil, err
+	}
 	for _, group := range t.Shared {
 		if err := p.addShared(group); err != nil {
 			return nil, fmt.Errorf("shared %q: %w", group.Name, err)
@@ -56,6 +59,28 @@ func newPlan(t *Topology) (_ *plan, err error) {
 		}
 	}
 	return p, nil
+}
+
+// Preview returns a network like the one that Create would make, with other keys. It writes nothing.
+func Preview(t *Topology) (*wire.Network, error) {
+	p, err := newPlan(t)
+	if err != nil {
+		return nil, err
+	}
+	return wire.NewNetwork(&p.genesis)
+}
+
+func (p *plan) setQuorums() (err error) {
+	var q wire.Quorums
+	t, g := p.topology, &p.genesis
+	if q.Sequencers, err = wire.NewBounds(len(g.Sequencers), t.SequencerQuorum, t.SequencerLiars); err != nil {
+		return fmt.Errorf("sequencer_quorum, sequencer_liars: %w", err)
+	}
+	if q.Storage, err = wire.NewBounds(max(g.SmallestGroup(), 1), t.StorageQuorum, t.StorageLiars); err != nil {
+		return fmt.Errorf("storage_quorum, storage_liars: %w", err)
+	}
+	g.SetQuorums(q)
+	return nil
 }
 
 func (p *plan) addShared(group SharedGroup) (err error) {
@@ -154,6 +179,22 @@ func (p *plan) takePorts(host string, count int) int {
 }
 
 func (p *plan) addNode(entry, url string) (wire.Member, error) {
+	member, err := p.addMember(entry, url)
+	if err != nil {
+		return member, err
+	}
+	zone := p.topology.ZoneOf(member)
+	if zone == "" && len(p.topology.Zones) > 0 {
+		host, _, _ := splitAddress(member.Address)
+		return member, fmt.Errorf("%s is in no zone: add it to the hosts of one", host)
+	}
+	if folder, ours := p.folders[member.Key]; ours {
+		folder.settings.Zone = zone
+	}
+	return member, nil
+}
+
+func (p *plan) addMember(entry, url string) (wire.Member, error) {
 	if hasOwnKey(entry) {
 		return p.addOwnKey(entry)
 	}

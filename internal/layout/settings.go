@@ -21,6 +21,7 @@ type Settings struct {
 	Listen string `toml:"listen" comment:"The address for other nodes."`
 	API    string `toml:"api,omitempty" comment:"The address for clients."`
 	Admin  string `toml:"admin" comment:"The address for metrics and health. On loopback it serves profiles too."`
+	Zone   string `toml:"zone,omitempty" comment:"The nodes of one zone may all fail at once."`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
 	Shared  bool             `toml:"shared,omitempty" comment:"This executor runs each chain that lists its key and has a folder in seats/."`
@@ -83,6 +84,9 @@ func (s *Settings) check(dir string) error {
 		if err := s.Archive.Check(); err != nil {
 			return err
 		}
+	}
+	if err := CheckZone(s.Zone); s.Zone != "" && err != nil {
+		return fmt.Errorf("zone: %w", err)
 	}
 	addresses := [][2]string{{"listen", s.Listen}, {"admin", s.Admin}}
 	if s.API != "" {

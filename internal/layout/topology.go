@@ -40,6 +40,14 @@ type Topology struct {
 	Sequencers []string `toml:"sequencers"`
 	Storage    []string `toml:"storage"`
 	Chains     []Chain  `toml:"chain"`
+	// Zones, if there are any, have all the hosts. A list of hosts may then be left out, and Counts says how long it becomes.
+	Zones  []Zone `toml:"zone,omitempty"`
+	Counts Counts `toml:"counts,omitempty"`
+	// The quorums, and the bounds on liars, replace the usual ones if they are set. Those of storage are for its smallest group.
+	SequencerQuorum int  `toml:"sequencer_quorum,omitempty"`
+	SequencerLiars  *int `toml:"sequencer_liars,omitempty"`
+	StorageQuorum   int  `toml:"storage_quorum,omitempty"`
+	StorageLiars    *int `toml:"storage_liars,omitempty"`
 	// Shared are groups of executors that each run many of the chains.
 	Shared []SharedGroup `toml:"shared,omitempty"`
 	// Admins approve new chains: AdminThreshold of them, or else a majority. Without any, no chain can be added.
@@ -115,6 +123,9 @@ func ReadTopology(path string, apps Bundled) (*Topology, error) {
 	if err := tomlfile.Read(path, t); err != nil {
 		return nil, err
 	}
+	if err := t.spread(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if err := t.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -153,7 +164,7 @@ func (t *Topology) Check() error {
 	case len(t.Admins) > wire.MaxAdmins:
 		return fmt.Errorf("admins: list at most %d", wire.MaxAdmins)
 	}
-	return cmp.Or(distinct("admins", t.Admins), checkTyped("admins", t.Admins...))
+	return cmp.Or(t.checkZones(), distinct("admins", t.Admins), checkTyped("admins", t.Admins...))
 }
 
 // checkTyped catches most typing mistakes in accounts that cannot countersign, since the network does not exist yet.

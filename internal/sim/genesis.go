@@ -17,6 +17,16 @@ var FullShape = Shape{Sequencers: 7, Storage: 12, Gateways: 2, Chains: 3, Execut
 // SmallShape has the smallest committees that bear a liar each.
 var SmallShape = Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 3}
 
+// ThreeZones are the quorums with which 9 sequencers and 12 storage nodes go on without a third of each.
+var ThreeZones = wire.Quorums{Sequencers: wire.Bounds{Size: 9, Quorum: 6, Liars: 2}, Storage: wire.Bounds{Size: 12, Quorum: 8, Liars: 3}}
+
+// InThreeZones makes up a network with those quorums, and otherwise of the FullShape.
+func InThreeZones(edits ...func(*wire.Genesis)) *wire.Network {
+	shape := FullShape
+	shape.Sequencers = int(ThreeZones.Sequencers.Size)
+	return NewNetwork(shape, append(edits, func(g *wire.Genesis) { g.SetQuorums(ThreeZones) })...)
+}
+
 // Key is the key of a seat in every made-up network.
 func Key(id wire.NodeID) *sig.Key {
 	return sig.NewKey(sig.Seed(sig.DigestBytes("harborline/sim-key/1", fmt.Append(nil, id))))

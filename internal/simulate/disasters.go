@@ -32,7 +32,7 @@ type disaster struct {
 	lost   []wire.NodeID // seats that need new machines
 	// away are the machines that run on where no other reaches them, until some time after the recovery.
 	away []*machine
-	// vouched says that more honest sequencers have their own disks than may lie, so that nothing may be lost.
+	// vouched says that more honest sequencers have their own disks than may be absent, so that nothing may be lost.
 	vouched bool
 	// harmsStorage says that batches may be lost.
 	harmsStorage   bool
@@ -61,6 +61,8 @@ func (r *run) sufferDisasters() {
 	kinds, count := disasters, pick(r, 1, 1, 2)
 	if hasLostBatches(r.result.Seed) {
 		kinds, count = []disasterKind{{"lost batches", (*disaster).loseBatches}}, 1
+	} else if hasThreeZones(r.result.Seed) { // five lost disks can lose a batch there, which only the seeds with lost batches allow
+		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind disasterKind) bool { return kind.name == "lost storage nodes" })
 	}
 	for range count {
 		kind, d := pick(r, kinds...), &disaster{run: r}

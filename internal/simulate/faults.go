@@ -50,6 +50,9 @@ func (r *run) scheduleFaults() {
 	for i := 0; i < 3 && hasCheckpoints(r.result.Seed) && !r.drops.alone; i++ {
 		r.scheduleFault(fault{"owner's checkpoint", (*run).checkpoint})
 	}
+	for i := 0; i < 2 && hasThreeZones(r.result.Seed) && !r.drops.alone; i++ {
+		r.scheduleFault(fault{"zone cut off", (*run).cutOffZone})
+	}
 	r.favourSnapshots()
 	if r.onDisk && !r.drops.alone {
 		r.schedulePageFaults()

@@ -16,7 +16,7 @@ func (r *run) changeGroups(time.Duration) func() {
 	return r.keepChanging(func() {
 		change, count := new(wire.GroupChange), r.registry.GroupCount()
 		if count == 1 || (count < maxGroups && r.Chance(0.2)) {
-			for range 3*r.registry.Group(0).Liars + 1 + r.Rand.IntN(2) {
+			for range r.leastLikeFirstGroup() + r.Rand.IntN(2) {
 				key := r.newKey().Public()
 				change.Add = append(change.Add, wire.Member{Key: key, Address: fmt.Sprintf("host-%x:1", key[:4])})
 			}
@@ -29,6 +29,15 @@ func (r *run) changeGroups(time.Duration) func() {
 		r.note("  %+v", *change)
 		r.changeLineup(wire.Change{Groups: change})
 	})
+}
+
+// leastLikeFirstGroup is the least size that bears as many faults as group 0.
+func (r *run) leastLikeFirstGroup() int {
+	for size, first := 1, r.registry.Group(0); ; size++ {
+		if t := r.registry.GroupThresholds(size); t.Absent == first.Absent && t.Liars == first.Liars {
+			return size
+		}
+	}
 }
 
 // sawGroups counts a change of the storage groups that the log has admitted.

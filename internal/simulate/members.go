@@ -91,7 +91,8 @@ func (r *run) fellows(a, b wire.NodeID) bool {
 func (r *run) bearableStorageLosses(group uint8) int {
 	bearable := wire.MaxMembers
 	for size := r.registry.FirstSize(group); size <= r.registry.Group(group).Size(); size++ {
-		bearable = min(bearable, 2*r.registry.GroupThresholds(size).Quorum-size-1)
+		t := r.registry.GroupThresholds(size)
+		bearable = min(bearable, t.Quorum-t.Liars-1) // a certificate's signers, less those that rebuild its batch
 	}
 	return bearable
 }

@@ -54,10 +54,10 @@ func (n *Node) accounted() bool {
 }
 
 // enoughPeers is so many that one knows what a quorum knows, such as a certified batch, though all that are not of that
-// quorum are among them, and as many liars.
+// quorum are among them, and all liars. But it is never so many that silent liars could hold the node up.
 func (n *Node) enoughPeers() int {
 	group := n.cfg.Network.Group(n.group)
-	return min(group.Quorum-1, group.Absent+group.Liars+1)
+	return min(group.Size()-1-group.Liars, group.Absent+group.Liars+1)
 }
 
 func (n *Node) decided(p *peer) bool { return p.decided && p.decidedBy <= n.follower.Head() }

@@ -162,6 +162,8 @@ type Fitness struct {
 	Backfilling bool
 	// Migration is that of an executor which keeps up. It is not fit until the migration has ended.
 	Migration Migration
+	// Zone is that of the node's settings, if they name one.
+	Zone string
 }
 
 // Code implements codec.Value.
@@ -191,6 +193,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	codec.Uint(c, &f.ArchiveUnreadDays)
 	c.Bool(&f.Backfilling)
 	f.Migration.Code(c)
+	c.String(&f.Zone, MaxNameBytes)
 }
 
 // Code implements codec.Value.

@@ -10,7 +10,7 @@ import (
 )
 
 // The storage nodes form groups, each a committee by itself: it alone keeps, certifies and repairs the batches of its
-// gateways, and bears its own f faults. In a group's Committee, in receipts and in shards, an index is a position in
+// gateways, and bears its own faults. In a group's Committee, in receipts and in shards, an index is a position in
 // the group and not a seat.
 //
 // The genesis deals its seats in turn to Params.StorageGroups groups, and a GroupChange adds more. A seat never changes
@@ -30,6 +30,7 @@ type GroupChange struct {
 
 // grouping says which seat and which gateway belongs to which storage group. Its slices are shared, and never written.
 type grouping struct {
+	bounds    Bounds
 	positions []position // by seat
 	groups    []*Committee
 	inUse     []uint8
@@ -38,7 +39,8 @@ type grouping struct {
 
 type position struct{ group, index uint8 }
 
-func firstGrouping(storage *Committee, count uint8) (g grouping) {
+func firstGrouping(storage *Committee, count uint8, bounds Bounds) grouping {
+	g := grouping{bounds: bounds}
 	for seat := range storage.Size() {
 		g.positions = append(g.positions, position{uint8(seat) % count, uint8(seat) / count})
 	}
@@ -59,7 +61,7 @@ func (g *grouping) form(storage *Committee, count int) {
 	for seat, p := range g.positions {
 		c := g.groups[p.group]
 		c.Nodes, c.Members = append(c.Nodes, storage.Nodes[seat]), append(c.Members, storage.Members[seat])
-		c.keys, c.Thresholds = append(c.keys, storage.keys[seat]), UsualThresholds(c.Size())
+		c.keys, c.Thresholds = append(c.keys, storage.keys[seat]), g.bounds.At(c.Size())
 	}
 }
 
@@ -91,7 +93,7 @@ func (l *lineup) regroup(c *GroupChange) {
 		}
 		return
 	}
-	l.committees[RoleStorage] = newCommittee(RoleStorage, 0, slices.Concat(l.committees[RoleStorage].Members, c.Add))
+	l.setMembers(RoleStorage, slices.Concat(l.committees[RoleStorage].Members, c.Add))
 	l.positions = slices.Clip(l.positions)
 	for index := range c.Add {
 		l.positions = append(l.positions, position{uint8(len(l.groups)), uint8(index)})
@@ -123,10 +125,19 @@ func (r *roster) checkGroups(c *GroupChange) error {
 	return nil
 }
 
+// leastNewGroup is the least size that bears as many faults of each kind as the smallest group.
+func (g *grouping) leastNewGroup() int {
+	weakest := slices.MinFunc(g.groups, func(a, b *Committee) int { return a.Size() - b.Size() })
+	for size := 1; ; size++ {
+		if t := g.bounds.At(size); t.Absent >= weakest.Absent && t.Liars >= weakest.Liars {
+			return size
+		}
+	}
+}
+
 func (r *roster) checkNewGroup(members []Member) error {
 	l := r.lineup
-	weakest := slices.MinFunc(l.groups, func(a, b *Committee) int { return a.Liars - b.Liars })
-	if least := 3*weakest.Liars + 1; len(members) < least {
+	if least := l.leastNewGroup(); len(members) < least {
 		return fmt.Errorf("a new storage group needs %d nodes or more, to bear as many faults as the others", least)
 	} else if len(l.positions)+len(members) > MaxMembers {
 		return fmt.Errorf("a network has at most %d storage nodes", MaxMembers)

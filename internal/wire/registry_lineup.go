@@ -34,6 +34,7 @@ func (m Member) Vacant() bool { return m.Key == sig.PublicKey{} }
 type lineup struct {
 	committees [RoleExecutor]*Committee // by role
 	grouping
+	quorums      Quorums
 	gateways     []Gateway
 	admins       Admins
 	rules        Rules
@@ -52,11 +53,21 @@ type lineup struct {
 }
 
 func firstLineup(id sig.Hash, g *Genesis) *lineup {
-	l := &lineup{network: id, admins: g.Admins, rules: Rules(g.Version)}
-	l.committees[RoleSequencer], l.committees[RoleStorage] = newCommittee(RoleSequencer, 0, g.Sequencers), newCommittee(RoleStorage, 0, g.Storage)
+	l := &lineup{network: id, quorums: g.Quorums, admins: g.Admins, rules: Rules(g.Version)}
+	l.setMembers(RoleSequencer, g.Sequencers)
+	l.setMembers(RoleStorage, g.Storage)
 	l.setGateways(g.Gateways)
-	l.grouping = firstGrouping(l.committees[RoleStorage], g.Params.StorageGroups)
+	l.grouping = firstGrouping(l.committees[RoleStorage], g.Params.StorageGroups, g.Quorums.Storage)
 	return l
+}
+
+// setMembers leaves the storage groups to its caller. Only they, and not all storage nodes together, have a quorum that counts.
+func (l *lineup) setMembers(role Role, members []Member) {
+	if l.committees[role] = newCommittee(role, 0, members); role == RoleSequencer {
+		l.committees[role].Thresholds = l.quorums.Sequencers.At(len(members))
+	} else if role == RoleStorage {
+		l.committees[role].Thresholds = l.quorums.Storage.At(len(members))
+	}
 }
 
 func (l *lineup) setGateways(gateways []Gateway) {
@@ -131,7 +142,7 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 
 func (l *lineup) seat(s *SeatChange) {
 	newKey := l.entry(s.ID()).Key != s.Key
-	l.committees[s.Role] = newCommittee(s.Role, 0, withItem(l.committees[s.Role].Members, s.Index, s.Member))
+	l.setMembers(s.Role, withItem(l.committees[s.Role].Members, s.Index, s.Member))
 	switch {
 	case s.Role == RoleGateway:
 		l.gateways = withItem(l.gateways, s.Index, s.Gateway)
@@ -205,13 +216,13 @@ func (r *roster) checkSeat(s *SeatChange) error {
 		return err
 	}
 	// A new holder starts with nothing, so the others have to be a quorum without it.
-	size := max(committee.Size(), int(s.Index)+1)
+	t := committee.Thresholds
 	if s.Role == RoleStorage {
 		p := r.lineup.position(s.Index)
-		size = max(r.lineup.groups[p.group].Size(), int(p.index)+1)
+		t = r.lineup.quorums.Storage.At(max(r.lineup.groups[p.group].Size(), int(p.index)+1))
 	}
-	if s.Role != RoleGateway && UsualThresholds(size).Absent == 0 {
-		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, size, s.Role)
+	if s.Role != RoleGateway && t.Absent == 0 {
+		return fmt.Errorf("%w: all %d %s seats would be needed while the new node catches up", ErrQuorum, t.Quorum, s.Role)
 	}
 	return nil
 }

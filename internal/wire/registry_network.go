@@ -36,6 +36,11 @@ var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)
 // ValidChainName reports whether a name is a lower-case letter and up to 62 more, or digits or hyphens.
 func ValidChainName(name string) bool { return chainName.MatchString(name) }
 
+var zoneName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,63}$`)
+
+// ValidZone reports whether a name can be that of a zone, in which nodes may all fail at once. Only nodes' settings name zones.
+func ValidZone(name string) bool { return zoneName.MatchString(name) }
+
 // ParseGenesis reads and checks the JSON of a genesis file.
 func ParseGenesis(data []byte) (*Network, error) {
 	decoder := json.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop)))
@@ -52,7 +57,8 @@ func NewNetwork(g *Genesis) (*Network, error) {
 	if g.Version == 0 || g.Version > GenesisVersion {
 		return nil, fmt.Errorf("genesis has version %d, but this program reads 1 to %d", g.Version, GenesisVersion)
 	}
-	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.checkVersion(), g.Params.check(), g.Admins.check()); err != nil {
+	if err := errors.Join(codec.Decode(codec.Encode(g), new(Genesis)), g.checkVersion(), g.checkQuorums(),
+		g.Params.check(), g.Admins.check()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	if groups := int(g.Params.StorageGroups); groups > max(min(len(g.Storage), len(g.Gateways)), 1) {

@@ -37,7 +37,16 @@ export interface BegunEra extends wire.Era {
 
 export const epochOf = (view: bigint): number => Number(view >> 40n);
 export const lastOf = ({ final, tail }: wire.Era["kept"]): wire.BlockHeader => tail.at(-1) ?? final.header;
-const faults = (members: number) => Math.floor((members - 1) / 3);
+
+/** How many sequencers speak for them all. It throws if the genesis states a quorum that is not safe beside its liars. */
+function quorumOf({ sequencers: { length }, quorums_need_release_0_6: stated }: Genesis): number {
+  const { size = 0, quorum = 0, liars = 0 } = stated?.sequencers ?? {};
+  if (size + quorum + liars === 0) return length - Math.floor((length - 1) / 3);
+  if (size !== length || liars >= 2 * quorum - size || liars > size - quorum) {
+    throw new Error(`a quorum of ${quorum} of ${size} with ${liars} liars does not suit ${length} sequencers`);
+  }
+  return quorum;
+}
 
 const gap = "the amendments do not lead to the header's registry";
 const otherEpoch = "the header is not of the sequencers that the known registry has for its slot";
@@ -52,6 +61,8 @@ export class Roster {
   firstEntries: Chain[] = [];
   /** Each committee of sequencers, with the last slot of the one before, and the name of its era. */
   epochs: { after: number; sequencers: Members; era: string }[];
+  /** Of the sequencers, whose number never changes. */
+  readonly quorum: number;
   /** By seat. A vacant one has no URL. */
   gateways: string[];
   /** Each version of the rules, with the last slot of the one before. */
@@ -70,6 +81,7 @@ export class Roster {
     readonly genesis: Genesis,
   ) {
     this.epochs = [{ after: 0, sequencers: genesis.sequencers, era: id }];
+    this.quorum = quorumOf(genesis);
     this.rules = [{ after: -1, version: genesis.version }];
     this.gateways = genesis.gateways.map(({ url }) => url);
     this.admins = genesis.admins;
@@ -123,9 +135,8 @@ export class Roster {
     must(epoch && [header, ...descendants].every(({ view }) => epochOf(view) === number), otherEpoch);
     const block = hashesOf([header, ...descendants]).at(-1) ?? "";
     const digest = wire.ballot.digest({ kind, view: (descendants.at(-1) ?? header).view, block }, epoch.era);
-    const { length } = epoch.sequencers;
     must(
-      votes.length === length - faults(length) && (await allSigned(epoch.sequencers, digest, votes)),
+      votes.length === this.quorum && (await allSigned(epoch.sequencers, digest, votes)),
       "the signatures are not a valid quorum",
     );
   }
@@ -250,7 +261,7 @@ export class Roster {
       "the record of the recovery is not valid",
     );
     must(
-      (era.unwitnessed || renunciations.length > faults(this.#sequencers.length)) &&
+      (era.unwitnessed || renunciations.length > this.#sequencers.length - this.quorum) &&
         (await allSigned(this.#sequencers, wire.renunciation.digest(name, this.id), renunciations)),
       "too few of the sequencers have signed the recovery",
     );

@@ -124,10 +124,17 @@ const genesisStart = struct({
   admins,
 });
 
-/** Version 4 has added the optional fields, which follow all others. */
+/** A committee's size, its quorum and how many of it may lie. All are zero for the usual ones. */
+const bounds = struct({ size: uintUpTo(255), quorum: uintUpTo(255), liars: uintUpTo(255) });
+const usualBounds = { size: 0, quorum: 0, liars: 0 };
+const quorums = struct({ sequencers: bounds, storage: bounds });
+const quorumsMark = 0x71;
+
+/** Versions 4 and 6 have added the optional fields, which follow all others. */
 type Genesis = Omit<Decoded<typeof genesisStart>, "chains"> & {
   params: { objection_seconds?: number; steady_slots?: boolean };
   chains: (Decoded<typeof chain> & { options?: Partial<ChainOptions> })[];
+  quorums_need_release_0_6?: Partial<Decoded<typeof quorums>>;
 };
 
 export const genesis = tagged<Genesis>("genesis/1", {
@@ -137,6 +144,10 @@ export const genesis = tagged<Genesis>("genesis/1", {
     uint32.write(out, value.params.objection_seconds ?? 0);
     bool.write(out, value.params.steady_slots ?? false);
     for (const { options } of value.chains) chainOptions.write(out, { ...noOptions, ...options });
+    if (!value.quorums_need_release_0_6) return;
+    if (value.version < 6) throw new Error(`version ${value.version} states no quorums`);
+    out.byte(quorumsMark);
+    quorums.write(out, { sequencers: usualBounds, storage: usualBounds, ...value.quorums_need_release_0_6 });
   },
   read(input) {
     const value: Genesis = genesisStart.read(input);
@@ -144,6 +155,9 @@ export const genesis = tagged<Genesis>("genesis/1", {
     value.params.objection_seconds = uint32.read(input);
     value.params.steady_slots = bool.read(input);
     for (const entry of value.chains) entry.options = chainOptions.read(input);
+    if (value.version < 6 || input.next !== quorumsMark) return value;
+    input.byte();
+    value.quorums_need_release_0_6 = quorums.read(input);
     return value;
   },
 });

@@ -61,7 +61,7 @@ func mockNode(dir string) {
 }
 
 func start(t *testing.T, faults ...workload.Fault) *Injector {
-	w := &workload.Workload{Chains: workload.Chains{Points: 1}, Faults: faults}
+	w := &workload.Workload{Sequencers: workload.Sequencers, Chains: workload.Chains{Points: 1}, Faults: faults}
 	shape := localnet.Shape{Sequencers: workload.Sequencers, Storage: workload.StorageNodes,
 		Gateways: workload.Gateways, Executors: 3}
 	topology := must(shape.Scratch("test",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -41,7 +42,7 @@ func (w *Workload) Nodes() []string {
 			nodes = append(nodes, fmt.Sprintf("%s:%d", group, i))
 		}
 	}
-	add("sequencer", Sequencers)
+	add("sequencer", w.Sequencers)
 	add("storage", StorageNodes)
 	add("gateway", w.Gateways)
 	for _, chain := range w.Chains.Ranked() {
@@ -57,11 +58,17 @@ func (w *Workload) Nodes() []string {
 	return nodes
 }
 
-// Select returns the node with a name, or the members of a group. It does not resolve Leader.
+// Select returns the node with a name, or the members of a group or a zone. It does not resolve Leader.
 func (w *Workload) Select(name string) []string {
 	return slices.DeleteFunc(w.Nodes(), func(node string) bool {
-		return node != name && !strings.HasPrefix(node, name+":")
+		return node != name && !strings.HasPrefix(node, name+":") && !w.inZone(node, name)
 	})
+}
+
+// inZone reports whether a name such as "zone:0" is that of a node's zone. An EVM chain's server is a client, and has none.
+func (w *Workload) inZone(node, name string) bool {
+	index, err := strconv.Atoi(node[strings.LastIndex(node, ":")+1:])
+	return w.Zones > 0 && err == nil && name == fmt.Sprint("zone:", index%w.Zones)
 }
 
 func (w *Workload) checkFault(f Fault) error {
@@ -75,7 +82,7 @@ func (w *Workload) checkFault(f Fault) error {
 	p.need(len(f.Nodes) > 0, "nodes", f.Nodes, "at least one node")
 	for _, name := range f.Nodes {
 		p.need(name == Leader || len(w.Select(name)) > 0, "nodes", name,
-			"a node or group of this network, such as sequencer:leader, storage:0, gateway or executor:exchange-0:2")
+			"a node or group of this network, such as sequencer:leader, storage:0, gateway, executor:exchange-0:2 or, with zones, zone:0")
 	}
 	return errors.Join(p...)
 }

@@ -60,6 +60,12 @@ func (p *problems) within(key string, value, low, high float64) {
 	p.need(value >= low && value <= high, key, value, fmt.Sprintf("a number from %.0f to %.0f", low, high))
 }
 
+func (p *problems) quorum(key string, quorum, size int) {
+	if _, err := wire.NewBounds(size, quorum, nil); quorum != 0 && err != nil {
+		*p = append(*p, fmt.Errorf("%s: %w", key, err))
+	}
+}
+
 func prefixed(prefix string, err error) error {
 	if err == nil {
 		return nil
@@ -76,6 +82,10 @@ func (w *Workload) check() error {
 	p.within("key_skew", w.KeySkew, 0, 100)
 	p.within("clients", float64(w.Clients), 0, 10_000_000)
 	p.within("gateways", float64(w.Gateways), 1, 64)
+	p.within("sequencers", float64(w.Sequencers), 1, wire.MaxMembers)
+	p.quorum("sequencer_quorum", w.SequencerQuorum, w.Sequencers)
+	p.quorum("storage_quorum", w.StorageQuorum, StorageNodes)
+	p.within("zones", float64(w.Zones), 0, wire.MaxMembers)
 	c := w.Chains
 	p.need(w.Clients == 0 || c.Exchange+c.Cards+c.Payments+c.Points > 0, "clients", w.Clients, "them a Go chain to watch")
 	p.within("chains.exchange", float64(c.Exchange), 0, wire.MaxChains)

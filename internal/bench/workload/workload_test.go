@@ -34,6 +34,7 @@ func TestErrorsNameFileKeyAndFix(t *testing.T) {
 		named + "users = 'a'" + onePhase: "w.toml:2:",
 		named + "[traffic]\nhot_share = 2" + onePhase:     "w.toml: traffic.hot_share is 2: give",
 		named + "[traffic]\nlegs = [0.5, 0.5]" + onePhase: "three shares",
+		named + "storage_quorum = 6" + onePhase:           "storage_quorum: a quorum of 12 nodes must be from 7 to 12",
 
 		named + onePhase + "[[fault]]\nat = 1\ndo = 'kill'\nnodes = ['storage:12']": `fault 1: nodes is "storage:12"`,
 		named + onePhase + "[[fault]]\nat = 1\ndo = 'burn'\nnodes = ['storage']":    "one of [kill pause",
@@ -71,4 +72,14 @@ func TestSkewsMayStandInEitherTable(t *testing.T) {
 	w, err := Parse("w.toml", []byte("name = 'x'\nuser_skew = 0\n[traffic]\nkey_skew = 1.4"+onePhase))
 	require.NoError(t, err)
 	require.Equal(t, []float64{0, 1.4}, []float64{w.UserSkew, w.KeySkew})
+}
+
+func TestAZoneHasEveryThirdNodeOfEachRole(t *testing.T) {
+	w := Defaults()
+	require.Empty(t, w.Select("zone:0"))
+	w.Zones, w.Sequencers, w.Chains = 3, 9, Chains{Payments: 1}
+	require.Equal(t, []string{
+		"sequencer:2", "sequencer:5", "sequencer:8", "storage:2", "storage:5", "storage:8", "storage:11", "gateway:2", "executor:payments-0:2",
+	}, w.Select("zone:2"))
+	require.Empty(t, w.Select("zone:3"))
 }

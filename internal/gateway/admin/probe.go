@@ -31,6 +31,7 @@ const (
 // Status is the network as this gateway sees it.
 type Status struct {
 	Closed   *refusal.Error // why the gateway refuses all submissions, or nil
+	Zone     string         // the gateway's own
 	Ready    bool
 	Slot     wire.Slot
 	Time     wire.Time
@@ -58,6 +59,7 @@ type NodeStatus struct {
 	ArchiveCrowded    bool   // as in wire.Fitness
 	Backfilling       bool   // likewise
 	ArchiveUnreadDays uint32 // likewise, in its last answer
+	Zone              string // likewise
 }
 
 // probe knows which nodes answer.
@@ -230,7 +232,7 @@ func (p *probe) endTurn(now time.Time) {
 
 func (p *probe) status() *Status {
 	v, now := p.view, p.cfg.Now()
-	status := &Status{Ready: v.Ready(now), Slot: v.Header.Slot, Time: v.Header.Time, InFlight: p.inFlight()}
+	status := &Status{Zone: p.cfg.Zone, Ready: v.Ready(now), Slot: v.Header.Slot, Time: v.Header.Time, InFlight: p.inFlight()}
 	migrating := map[wire.ChainID]bool{}
 	for id := wire.ChainID(1); int(id) < len(v.Chains); id++ {
 		c, migration := &v.Chains[id], p.migrationOf(id)
@@ -244,7 +246,7 @@ func (p *probe) status() *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{
 			Node: id, Answering: answering, Unready: unready, ArchiveFault: unready && answer.ArchiveFault,
 			ArchiveCrowded: answering && answer.ArchiveCrowded, Backfilling: unready && answer.Backfilling,
-			ArchiveUnreadDays: answer.ArchiveUnreadDays,
+			ArchiveUnreadDays: answer.ArchiveUnreadDays, Zone: answer.Zone,
 		})
 	}
 	return status

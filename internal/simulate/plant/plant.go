@@ -35,6 +35,9 @@ var lossesFile []byte
 //go:embed eras.toml
 var erasFile []byte
 
+//go:embed zones.toml
+var zonesFile []byte
+
 //go:embed order.toml
 var orderFile []byte
 
@@ -72,12 +75,12 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order struct {
+	var file, ahead, losses, eras, order, zones struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
 		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
-		tomlfile.Decode("order.toml", orderFile, &order))
+		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -90,7 +93,10 @@ func Bugs() ([]Bug, error) {
 	for i := range order.Bugs {
 		order.Bugs[i].WhyNoWorkload = "the benchmark signs its own positions"
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs), err
+	for i := range zones.Bugs {
+		zones.Bugs[i].WhyNoWorkload, zones.Bugs[i].firstSeed = "no workload has liars, or a blackout without a zone", simulate.FirstThreeZones
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs), err
 }
 
 // Edits lists all that the bug changes.

@@ -2748,8 +2748,10 @@ type NodeStatus struct {
 	Backfilling bool `protobuf:"varint,7,opt,name=backfilling,proto3" json:"backfilling,omitempty"`
 	// How long the archived file that it read longest ago has gone unread. Only a read shows rot.
 	ArchiveUnreadDays uint32 `protobuf:"varint,8,opt,name=archive_unread_days,json=archiveUnreadDays,proto3" json:"archive_unread_days,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The zone that it last named, if any.
+	Zone          string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2838,6 +2840,13 @@ func (x *NodeStatus) GetArchiveUnreadDays() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type StatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -2856,6 +2865,8 @@ type StatusResponse struct {
 	Closed *Refusal `protobuf:"bytes,10,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The index of the gateway that answers.
 	Seat *uint32 `protobuf:"varint,11,opt,name=seat,proto3,oneof" json:"seat,omitempty"`
+	// The zone in its settings, if any.
+	Zone string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Its clients' open connections, and how many it has room for.
 	Connections     uint32 `protobuf:"varint,20,opt,name=connections,proto3" json:"connections,omitempty"`
 	ConnectionLimit uint32 `protobuf:"varint,21,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
@@ -2970,6 +2981,13 @@ func (x *StatusResponse) GetSeat() uint32 {
 		return *x.Seat
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *StatusResponse) GetConnections() uint32 {
@@ -4009,7 +4027,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
 	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\x94\x02\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\xa8\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -4019,7 +4037,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\rarchive_fault\x18\x05 \x01(\bR\farchiveFault\x12'\n" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
 	"\vbackfilling\x18\a \x01(\bR\vbackfilling\x12.\n" +
-	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\"\xab\x04\n" +
+	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\x12\x12\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\"\xbf\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -4033,7 +4052,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05clock\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12.\n" +
 	"\x06closed\x18\n" +
 	" \x01(\v2\x16.harborline.v1.RefusalR\x06closed\x12\x17\n" +
-	"\x04seat\x18\v \x01(\rH\x00R\x04seat\x88\x01\x01\x12 \n" +
+	"\x04seat\x18\v \x01(\rH\x00R\x04seat\x88\x01\x01\x12\x12\n" +
+	"\x04zone\x18\f \x01(\tR\x04zone\x12 \n" +
 	"\vconnections\x18\x14 \x01(\rR\vconnections\x12)\n" +
 	"\x10connection_limit\x18\x15 \x01(\rR\x0fconnectionLimit\x12*\n" +
 	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04fullB\a\n" +
