@@ -96,6 +96,7 @@ func trafficTime(slot wire.Slot) wire.Time { return wire.Time(1e15 + slot*traffi
 func (p *path) section(slot wire.Slot, calls int) (section []byte) {
 	for ; calls > 0; p.planned++ {
 		plan := p.source.Plan(p.planned)
+		plan.Lane = 1
 		for i, leg := range plan.Legs {
 			if leg.Chain != p.config.Chain {
 				continue
@@ -210,7 +211,7 @@ func BenchmarkPath(b *testing.B) {
 		perSlot, saveEach int
 	}{
 		{"quiet", mixed, 4, 3, 600}, {"busy", mixed, 2, 100, 100}, {"cards", mixed, 3, 100, 100},
-		{"exchange", mixed, 1, 2000, 25}, {"orders", orders, 1, 2000, 25},
+		{"exchange", mixed, 1, 2000, 25}, {"orders", orders, 1, 2000, 25}, {"rush", rushTraffic(), 1, 700, 70},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			source, err := traffic.New(c.traffic)
@@ -232,6 +233,7 @@ func BenchmarkPath(b *testing.B) {
 			for stage, spent := range p.spent {
 				b.ReportMetric(float64(spent)/float64(b.N), stage+"-ns/op")
 			}
+			b.ReportMetric(float64(p.chain.Stats().Runs)/float64(b.N), "runs/op")
 			b.StopTimer()
 			b.Log("root", p.next.End.Root)
 		})

@@ -39,6 +39,14 @@ func crossTraffic() traffic.Config {
 	return c
 }
 
+// rushTraffic has most bundles trade on one exchange, and a few accounts send much of it.
+func rushTraffic() traffic.Config {
+	c := peakTraffic()
+	c.Users, c.UserSkew, c.KeySkew, c.ChainSkew, c.Cards, c.Payments, c.Points = 400_000, 1.05, 1.4, 1.6, 3, 10, 6
+	c.BundleShare, c.HotShare, c.FailingShare, c.SizeMedian, c.SizeP99 = 0.22, 0.75, 0.25, 300, 900
+	return c
+}
+
 // market runs the example applications on the benchmark's traffic, with a log that admits every report on time.
 type market struct {
 	tb      testing.TB
