@@ -32,16 +32,16 @@ type Chain struct {
 	// Indexes, which follow from the items.
 	legs         line
 	refusedLegs  int
-	counterparts []line             // by chain: the legs that wait for it
-	senders      lines[app.Account] // by sender: the calls that wait in its line
-	straying     lines[app.Account] // by sender: holders that could use other keys in another run, and have not been passed
-	unforecast   lines[app.Account] // by sender: legs that stand aside, and have no forecast yet
-	uncertain    lines[kind]        // calls whose forecast may miss keys that they will use
-	passed       lines[kind]        // the uncertain calls that keep a list of what later calls have used
-	squeezable   lines[app.Account] // by sender: waiting calls whose funds an earlier call may still use up
-	followers    lines[uint64]      // by a call's position: the calls that wait behind it
-	routes       lines[route]       // legs that stand aside with a forecast, and would take holds
-	forecasts    map[forecastKey]*forecasts
+	counterparts []line                                // by chain: the legs that wait for it
+	senders      lines[app.Account]                    // by sender: the calls that wait in its line
+	straying     lines[app.Account]                    // by sender: holders that could use other keys in another run, and have not been passed
+	unforecast   lines[app.Account]                    // by sender: legs that stand aside, and have no forecast yet
+	uncertain    lines[kind]                           // calls whose forecast may miss keys that they will use
+	passed       lines[kind]                           // the uncertain calls that keep a list of what later calls have used
+	squeezable   lines[app.Account]                    // by sender: waiting calls whose funds an earlier call may still use up
+	followers    lines[uint64]                         // by a call's position: the calls that wait behind it
+	routes       lines[route]                          // legs that stand aside with a forecast, and would take holds
+	forecasts    map[app.Account]map[string]*forecasts // by sender and key
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
 	keys         keyTable
@@ -59,28 +59,29 @@ type Chain struct {
 	digest       sig.Hash
 
 	// For the slot being stepped.
-	out          *Output
-	blocks       wire.EVMBlocks
-	block        uint64 // the slot's own, or 0 unless the chain runs the EVM
-	toldTime     bool   // the slice is not empty
-	asksTime     bool   // so it sends a report, even without verdicts
-	ready        line
-	verdicts     []wire.Verdict
-	ended        []wire.Outcome
-	endedFor     []uint8
-	endedBy      []wire.Call
-	announced    []Provisional
-	dirty        []*item
-	settled      []settled
-	call         call
-	trials       map[*item]*groupTrial // by leg: the last that it passed
-	trialFuel    int
-	outcomeBytes int
-	spare        []*item
-	hasher       sig.Hasher
-	slabs        slabs
-	predictor    predictor
-	guessing     guessing
+	out            *Output
+	blocks         wire.EVMBlocks
+	block          uint64 // the slot's own, or 0 unless the chain runs the EVM
+	toldTime       bool   // the slice is not empty
+	asksTime       bool   // so it sends a report, even without verdicts
+	ready          line
+	verdicts       []wire.Verdict
+	ended          []wire.Outcome
+	endedFor       []uint8
+	endedBy        []wire.Call
+	announced      []Provisional
+	dirty          []*item
+	settled        []settled
+	call           call
+	trials         map[*item]*groupTrial // by leg: the last that it passed
+	trialFuel      int
+	outcomeBytes   int
+	spare          []*item
+	spareForecasts forecastPool
+	hasher         sig.Hasher
+	slabs          slabs
+	predictor      predictor
+	guessing       guessing
 
 	lastBatch wire.Slot // or a later slot, after Restore; no result depends on it
 
@@ -121,7 +122,7 @@ func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(),
 		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
-		uncertain: lines[kind]{}, forecasts: map[forecastKey]*forecasts{}, trials: map[*item]*groupTrial{},
+		uncertain: lines[kind]{}, forecasts: map[app.Account]map[string]*forecasts{}, trials: map[*item]*groupTrial{},
 		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
 		passed: lines[kind]{}, squeezable: lines[app.Account]{},
 	}

@@ -14,12 +14,6 @@ import (
 // runs, such a leg is rehearsed once, and forecasts the keys that it used. The later call waits only if it really conflicts
 // on one of those. passed.go guards the keys that the leg did not foresee.
 
-// forecastKey is one sender's use of one key.
-type forecastKey struct {
-	signer app.Account
-	key    string
-}
-
 // route is one sender's use of one deciding chain.
 type route struct {
 	signer  app.Account
@@ -198,13 +192,20 @@ func (c *Chain) unlist(it *item) {
 }
 
 func (c *Chain) countForecast(it *item, sign int64) {
+	if len(it.forecast) == 0 {
+		return
+	}
+	byKey := c.forecasts[it.signer]
+	if byKey == nil {
+		byKey = make(map[string]*forecasts, len(it.forecast))
+		c.forecasts[it.signer] = byKey
+	}
 	for i := range it.forecast {
 		t := &it.forecast[i]
-		key := forecastKey{it.signer, t.key}
-		f := c.forecasts[key]
+		f := byKey[t.key]
 		if f == nil {
-			f = new(forecasts)
-			c.forecasts[key] = f
+			f = c.spareForecasts.take()
+			byKey[t.key] = f
 		}
 		f.takes.add(-t.dip, sign)
 		f.adds.add(t.peak, sign)
@@ -219,9 +220,33 @@ func (c *Chain) countForecast(it *item, sign int64) {
 		}
 		f.byMode[t.mode].remove(it)
 		if len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {
-			delete(c.forecasts, key)
+			delete(byKey, t.key)
+			c.spareForecasts.put(f)
 		}
 	}
+	if len(byKey) == 0 {
+		delete(c.forecasts, it.signer)
+	}
+}
+
+// forecastPool keeps the lists of keys that no leg expects any more, with their room.
+type forecastPool []*forecasts
+
+func (p *forecastPool) put(f *forecasts) {
+	room := cap(f.byMode[Read]) + cap(f.byMode[Count]) + cap(f.byMode[Exclusive]) + cap(f.squeezable)
+	if len(*p) < maxSpare && room <= shortLine {
+		*p = append(*p, f)
+	}
+}
+
+func (p *forecastPool) take() *forecasts {
+	last := len(*p) - 1
+	if last < 0 {
+		return new(forecasts)
+	}
+	f := (*p)[last]
+	*p = (*p)[:last]
+	return f
 }
 
 // endForecast follows a leg's no, its end, or its last turn.
@@ -239,9 +264,10 @@ func (c *call) asideBefore(failed bool) (latest *item) {
 		return nil
 	}
 	latest = cmp.Or(c.aheadOnRoute(), c.aheadInBook())
-	for i := range c.touches {
+	byKey := c.chain.forecasts[c.item.signer]
+	for i := 0; i < len(c.touches) && byKey != nil; i++ {
 		t := &c.touches[i]
-		f := c.chain.forecasts[forecastKey{c.item.signer, t.key}]
+		f := byKey[t.key]
 		for mode := Read; f != nil && mode <= Exclusive; mode++ {
 			earlier := f.byMode[mode].before(c.item)
 			if len(earlier) == 0 || (latest != nil && earlier[len(earlier)-1].position <= latest.position) {
@@ -334,7 +360,7 @@ func (c *call) followsUncertain(f *forecasts) bool {
 // marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The
 // calls in its line have to fit in the rest, even if this one may pass those legs.
 func (c *call) marginBesideForecasts(t *touch) margin {
-	m, f := c.marginOf(t), c.chain.forecasts[forecastKey{c.item.signer, t.key}]
+	m, f := c.marginOf(t), c.chain.forecasts[c.item.signer][t.key]
 	if f == nil || t.mode != Count {
 		return m
 	}

@@ -3,6 +3,7 @@ package resolve
 import (
 	"hash/crc32"
 	"slices"
+	"unsafe"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/wire"
@@ -34,7 +35,10 @@ type use uint32
 // lackedRoom is the mode of a use that failed for lack of room in a counter.
 const lackedRoom Mode = 0
 
-func useOf(key string, mode Mode) use { return use(crc32.ChecksumIEEE([]byte(key))<<2) | use(mode) }
+// useOf lends the checksum the key's own bytes, since a copy would go to the heap.
+func useOf(key string, mode Mode) use {
+	return use(crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(key), len(key)))<<2) | use(mode)
+}
 
 func (c *Chain) notePassed(it *item, u use) {
 	if len(it.passed) == 0 {
@@ -143,7 +147,7 @@ func (c *Chain) squeeze(it *item, touches []touch) {
 		if forecast := it.expects(t.key); t.mode != Count || (t.dip >= forecast.dip && t.peak <= forecast.peak) {
 			continue
 		}
-		for f := c.forecasts[forecastKey{it.signer, t.key}]; f != nil && f.squeezable.hasYounger(it); {
+		for f := c.forecasts[it.signer][t.key]; f != nil && f.squeezable.hasYounger(it); {
 			c.markSqueezed(f.squeezable[len(f.squeezable)-1].item)
 		}
 		if exceeded == nil {
@@ -191,7 +195,7 @@ func (c *Chain) markSqueezed(it *item) {
 	c.markDirty(it)
 	c.squeezable.remove(it.signer, it)
 	for i := 0; it.listed && i < len(it.forecast); i++ {
-		c.forecasts[forecastKey{it.signer, it.forecast[i].key}].squeezable.remove(it)
+		c.forecasts[it.signer][it.forecast[i].key].squeezable.remove(it)
 	}
 }
 
@@ -217,6 +221,11 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	if it.forecasting == noForecast || (it.forecasting == certain && failed && !upgraded) {
 		return false
 	}
+	legs := c.chain.passed[it.kind()]
+	at, _ := legs.find(0, it)
+	if it.forecasting != certain && at == len(legs) { // no later call has used anything
+		return false
+	}
 	conflicts := map[use]bool{}
 	if failed && c.unforeseen != nil {
 		conflicts[useOf(c.unforeseen.key, Count)] = true
@@ -236,8 +245,7 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	if len(conflicts) == 0 || it.forecasting == certain {
 		return len(conflicts) > 0
 	}
-	legs, compared := c.chain.passed[it.kind()], 0
-	at, _ := legs.find(0, it)
+	compared := 0
 	for _, e := range legs[at:] {
 		c.chain.counts.Compared++
 		compared += len(e.item.passed)
