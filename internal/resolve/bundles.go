@@ -71,9 +71,12 @@ func (c *Chain) count(r *wire.Report) error {
 		}
 		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
 	}
-	for i := range r.Verdicts {
-		if it := c.openLeg(&r.Verdicts[i]); it != nil {
-			c.vote(it, r, &r.Verdicts[i])
+	for verdicts := range slices.Chunk(r.Verdicts, prefetchEntries) {
+		c.prefetchLegs(verdicts)
+		for i := range verdicts {
+			if it := c.openLeg(&verdicts[i]); it != nil {
+				c.vote(it, r, &verdicts[i])
+			}
 		}
 	}
 	return nil

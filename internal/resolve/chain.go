@@ -224,7 +224,10 @@ const (
 )
 
 func (c *Chain) tryReady(until phase) {
-	for len(c.ready) > 0 && c.ready[0].due <= until {
+	for tried := 0; len(c.ready) > 0 && c.ready[0].due <= until; tried++ {
+		if tried%prefetchEntries == 0 {
+			prefetchLine(c.ready)
+		}
 		it := c.ready[0].item
 		c.ready.removeAt(it.phase, it)
 		c.reauthorize(it)

@@ -20,7 +20,7 @@ const (
 type cell struct {
 	key  string
 	hash uint64
-	next *cell // in its bucket, or among the spare
+	next *cell // in its bucket
 
 	final    []byte // the key's final value, if loaded
 	loaded   bool
@@ -184,23 +184,21 @@ func (t *keyTable) drop(k *cell) {
 }
 
 // cellPool keeps cells for reuse.
-type cellPool struct {
-	first *cell
-	count int
-}
+type cellPool struct{ cells []*cell }
 
 func (p *cellPool) put(k *cell) {
-	if p.count < maxSpare {
-		k.next, p.first, p.count = p.first, k, p.count+1
+	if len(p.cells) < maxSpare {
+		k.next, p.cells = nil, append(p.cells, k)
 	}
 }
 
 func (p *cellPool) take(key string, hash uint64) *cell {
-	k := p.first
-	if k == nil {
+	last := len(p.cells) - 1
+	if last < 0 {
 		return &cell{key: key, hash: hash}
 	}
-	p.first, p.count = k.next, p.count-1
+	k := p.cells[last]
+	p.cells[last], p.cells = nil, p.cells[:last]
 	k.key, k.hash, k.linked = key, hash, false
 	return k
 }
