@@ -28,7 +28,6 @@ import (
 
 	"harborline.example/harborline/app/internal/appjson"
 	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -124,8 +123,6 @@ func (i *invocation[A, R]) run(ctx *Context) ([]byte, error) {
 	}
 	return ctx.announce(result)
 }
-
-func (i *invocation[A, R]) touch() byte { return slab.TouchOne(i) }
 
 // New starts an application. Its version must change whenever its behaviour does.
 func New(name string, version uint32) *Application {

@@ -159,14 +159,6 @@ func (a *Application) decode(bind binder, mode appjson.Mode, args []byte, maxRes
 // Bytes is about how much memory decoding has taken, without text. It is the same on every machine.
 func (d *Decoded) Bytes() int { return d.bytes }
 
-// Touch brings the decoded arguments into the cache, for a host that is about to run several calls. The result means nothing.
-func (d *Decoded) Touch() byte {
-	if call, ok := d.body.(interface{ touch() byte }); ok {
-		return call.touch()
-	}
-	return 0
-}
-
 // GasLimit implements Runnable.
 func (d *Decoded) GasLimit() uint64 { return d.gasLimit }
 

@@ -71,12 +71,9 @@ func (c *Chain) count(r *wire.Report) error {
 		}
 		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
 	}
-	for verdicts := range slices.Chunk(r.Verdicts, prefetchEntries) {
-		c.prefetchLegs(verdicts)
-		for i := range verdicts {
-			if it := c.openLeg(&verdicts[i]); it != nil {
-				c.vote(it, r, &verdicts[i])
-			}
+	for i := range r.Verdicts {
+		if it := c.openLeg(&r.Verdicts[i]); it != nil {
+			c.vote(it, r, &r.Verdicts[i])
 		}
 	}
 	return nil

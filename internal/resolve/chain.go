@@ -224,10 +224,7 @@ const (
 )
 
 func (c *Chain) tryReady(until phase) {
-	for tried := 0; len(c.ready) > 0 && c.ready[0].due <= until; tried++ {
-		if tried%prefetchEntries == 0 {
-			prefetchLine(c.ready)
-		}
+	for len(c.ready) > 0 && c.ready[0].due <= until {
 		it := c.ready[0].item
 		c.ready.removeAt(it.phase, it)
 		c.reauthorize(it)

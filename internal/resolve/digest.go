@@ -68,8 +68,8 @@ func (c *summary) Code(coder *codec.Coder) {
 	c.gas.codeSlow(coder)
 }
 
-// So many outcomes, and so many items, take long enough to hash for a thread of their own.
-const hashPiece, itemPiece = 256, 64
+// hashPiece is how many items or outcomes take long enough to hash for a thread of their own.
+const hashPiece = 256
 
 // settled is what the chain must know of an item that has changed.
 type settled struct {
@@ -97,7 +97,7 @@ func (c *Chain) hashItems() {
 		return
 	}
 	c.settled = slices.Grow(c.settled, len(c.dirty))[:len(c.dirty)]
-	parallel.Ranges(len(c.dirty), itemPiece, func(from, to int) {
+	parallel.Ranges(len(c.dirty), hashPiece, func(from, to int) {
 		for i := from; i < to; i++ {
 			c.settled[i] = c.dirty[i].settle()
 		}

@@ -15,7 +15,6 @@ var holdDenied = wire.Reason{
 // admitBatch takes a few entries at a time, so that it can prefetch for them.
 func (c *Chain) admitBatch(batch *Batch, final Store, lagging []wire.ChainID) {
 	for entries := range slices.Chunk(batch.Entries, prefetchEntries) {
-		prefetchCalls(entries)
 		var lanes [prefetchEntries]idset.Lane
 		for i := range entries {
 			if leg := &entries[i].Leg; leg.Lane != 0 {

@@ -159,7 +159,7 @@ func (c *Chain) CheckRunsChangeNothing(final State) error {
 		return fmt.Sprint(run.result.Err, string(run.result.Value), run.fuel, run.blockedOn != nil, string(touches))
 	}
 	summary := func() string {
-		return fmt.Sprint(string(c.Snapshot()), c.Stats(), c.keys.count, len(c.keys.loose), len(c.keys.spare.cells))
+		return fmt.Sprint(string(c.Snapshot()), c.Stats(), c.keys.count, len(c.keys.loose), c.keys.spare.count)
 	}
 	before, differing := summary(), atomic.Int32{}
 	var runs sync.WaitGroup

@@ -166,13 +166,11 @@ func (c *Chain) recycle(it *item) {
 	}
 }
 
-// An item with more room than this is not kept for reuse.
-const maxSpareBytes, maxSpareTouches = 1024, 16
-
 // empty makes a finished item fit for reuse, unless it is a large one. It reports whether it did.
 func (it *item) empty() bool {
+	const maxBytes, maxTouches = 1024, 16
 	touches := it.effect.touches
-	if cap(it.room.bytes) > maxSpareBytes || cap(touches) > maxSpareTouches {
+	if cap(it.room.bytes) > maxBytes || cap(touches) > maxTouches {
 		return false
 	}
 	clear(touches)

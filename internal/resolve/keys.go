@@ -20,7 +20,7 @@ const (
 type cell struct {
 	key  string
 	hash uint64
-	next *cell // in its bucket
+	next *cell // in its bucket, or among the spare
 
 	final    []byte // the key's final value, if loaded
 	loaded   bool
@@ -184,21 +184,23 @@ func (t *keyTable) drop(k *cell) {
 }
 
 // cellPool keeps cells for reuse.
-type cellPool struct{ cells []*cell }
+type cellPool struct {
+	first *cell
+	count int
+}
 
 func (p *cellPool) put(k *cell) {
-	if len(p.cells) < maxSpare {
-		k.next, p.cells = nil, append(p.cells, k)
+	if p.count < maxSpare {
+		k.next, p.first, p.count = p.first, k, p.count+1
 	}
 }
 
 func (p *cellPool) take(key string, hash uint64) *cell {
-	last := len(p.cells) - 1
-	if last < 0 {
+	k := p.first
+	if k == nil {
 		return &cell{key: key, hash: hash}
 	}
-	k := p.cells[last]
-	p.cells[last], p.cells = nil, p.cells[:last]
+	p.first, p.count = k.next, p.count-1
 	k.key, k.hash, k.linked = key, hash, false
 	return k
 }
