@@ -16,7 +16,7 @@ import (
 // uses, statistics, and what the digest covers by itself. Any field that is not listed has to be the same.
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
-		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare",
+		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare", "spareForecasts",
 		"hasher", "slabs", "predictor", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch",
 	},
 	reflect.TypeFor[migration](): {"left"},

@@ -37,6 +37,7 @@ type model struct {
 	reportedAt  wire.Slot
 	reported    wire.Slot
 	keys        uint64
+	release     func(submission any, no *refusal.Error)
 }
 
 type job struct {
@@ -63,7 +64,7 @@ func newModel(gateways int) *model {
 		g.Params, g.Chains[0].Quota, g.Gateways[0].Quota = wire.DefaultParams(), 1<<40, 1<<40
 	})
 	m := &model{params: n.Params, now: time.Unix(1e9, 0), saves: plenty, runs: plenty, latency: slot}
-	m.view.Interval = slot
+	m.view.Interval, m.release = slot, m.admit
 	for range gateways {
 		m.gateways = append(m.gateways, New(n, 0, &m.view))
 	}
@@ -167,7 +168,7 @@ func (m *model) nextSlot() {
 	}
 	for _, c := range m.gateways {
 		c.Observe(p, m.now)
-		c.Release(m.now, m.admit)
+		c.Release(m.now, m.release)
 		c.EndTurn(m.now)
 	}
 }
