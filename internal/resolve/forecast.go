@@ -381,6 +381,9 @@ func (c *Chain) follow(it, leg *item) {
 	if c.cfg.Contended && it.isLeg() && it.waited < c.longestWait(it) {
 		c.standAside(it, behind)
 		c.stayBehind(it, leg)
+	} else if c.mayPutOffClaims(it) && !countsOnly(c.call.touches) {
+		it.scope = claimsLater
+		c.waitBehind(it, leg)
 	} else if c.rehearse(it) {
 		c.waitBehind(it, leg)
 	}

@@ -10,6 +10,9 @@ import (
 // A sender's calls that depend on each other keep their order. To find out which do, a call that has to wait is
 // rehearsed: it runs on provisional state, and no hold or short counter stops it. What it touched are its claims, which
 // bind only its own sender's later calls.
+//
+// On a contended chain a busy sender has hundreds of calls waiting, which nearly all use more than counters. Such calls keep their order
+// whatever their keys. So their claims are put off until a call that only counts could pass them.
 
 // These bound the cost of comparing one call with those that wait. Past them, a call waits for all the earlier ones.
 const (
@@ -24,6 +27,7 @@ const (
 	claimsAll      scope = iota // nothing is known
 	claimsState                 // it uses more than counters, so it may touch other keys when its turn comes
 	claimsCounters              // it only adds and takes, so it touches the same keys in any state
+	claimsLater                 // it uses more than counters, and has yet to be rehearsed; no call has passed it
 )
 
 // standing is an item's place in its sender's line. Its claims are the touches of its effect, without their values.
@@ -34,7 +38,7 @@ type standing struct {
 
 func (s *standing) Code(c *codec.Coder) {
 	codec.Uint(c, &s.scope)
-	if s.scope > claimsCounters {
+	if s.scope > claimsLater {
 		c.Fail("a waiting call has the unknown scope %d", s.scope)
 	}
 	codec.Uint(c, &s.after)
@@ -42,28 +46,66 @@ func (s *standing) Code(c *codec.Coder) {
 
 // rehearse gives an item its claims. The run is left in c.call. If it is overspent, the item is refused, and this
 // returns false.
-func (c *Chain) rehearse(it *item) bool {
-	result := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState})
+func (c *Chain) rehearse(it *item) bool { return c.rehearseOrPutOff(it, false) }
+
+// rehearseOrPutOff can end the rehearsal at the first key that is not a counter.
+func (c *Chain) rehearseOrPutOff(it *item, putOff bool) bool {
+	if c.claim(it, putOff); c.call.overspent() {
+		c.refuse(it, c.overspending())
+		return false
+	}
+	return true
+}
+
+// claim leaves an item with claimsAll if its run is overspent.
+func (c *Chain) claim(it *item, putOff bool) {
+	result := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState, onlyCounters: putOff})
 	c.noteRevoked(it)
 	it.dropClaims()
 	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {
 	case run.overspent():
-		c.refuse(it, c.overspending())
-		return false
+		return
+	case run.denied:
+		it.scope = claimsLater
+		return
 	case len(run.touches) > maxClaims, run.blockedOn != nil:
-		return true
+		return
 	case run.usedOnlyCounters():
 		it.scope = claimsCounters
 	case result.Err != nil: // in another state it may get further
-		return true
+		return
 	default:
 		it.scope = claimsState
 	}
 	for _, t := range c.call.touches {
 		it.effect.touches = append(it.effect.touches, touch{key: t.key, mode: t.mode, dip: t.dip, peak: t.peak})
 	}
-	return true
+}
+
+// putsOffClaims holds where busy senders' calls are rehearsed only on demand. No call on an EVM chain only counts, and its gas has a budget
+// of its own.
+func (c *Chain) putsOffClaims() bool {
+	return c.cfg.Contended && !c.cfg.runsEVM() && !c.quirks().EagerClaims
+}
+
+// mayPutOffClaims is false for a call that a later one may have passed, since its claims then count what it lends. A change of keys
+// has to show at once which keys it revokes.
+func (c *Chain) mayPutOffClaims(it *item) bool {
+	return c.putsOffClaims() && !it.passedInLine && it.forecasting == noForecast && !it.changesKeys()
+}
+
+// claimBefore rehearses the waiting calls whose claims were put off, and reports whether any had to run. They go on waiting where they are.
+func (c *Chain) claimBefore(earlier line) (ran bool) {
+	for _, e := range earlier {
+		if it := e.item; it.scope == claimsLater && !c.reached(BacklogBytes, c.backlogBytes) {
+			after := it.after
+			c.claim(it, false)
+			it.after, ran = after, true
+			c.keep(it, it.stage)
+		}
+	}
+	return ran
 }
 
 func (it *item) dropClaims() {
@@ -91,19 +133,26 @@ func (c *Chain) waitForSender(it *item) bool {
 	if !waiting.hasOlder(it) {
 		return false
 	}
-	if c.heedsLegs(it) {
+	at, _ := waiting.find(0, it)
+	latest := waiting[at-1].item
+	putOff := latest.scope != claimsCounters && c.mayPutOffClaims(it)
+	if !putOff && c.heedsLegs(it) {
 		c.forecastBefore(it)
 	}
-	if !c.rehearse(it) {
+	if !c.rehearseOrPutOff(it, putOff) {
 		return true
 	}
-	at, _ := waiting.find(0, it)
-	earlier := c.call.dependency(waiting[:at])
-	if earlier != nil {
+	earlier := latest
+	if it.scope != claimsLater {
+		earlier = c.call.dependency(waiting[:at])
+	}
+	if earlier != nil && earlier.scope == claimsLater && it.scope == claimsCounters && at <= maxCompared && c.claimBefore(waiting[:at]) {
+		return c.waitForSender(it)
+	} else if earlier != nil {
 		c.waitBehind(it, earlier)
 		return true
 	}
-	// A call that heeds no legs needs their forecasts only now, to pass the line. They may show that it cannot.
+	// A call that heeds no legs, or might have put off its claims, needs their forecasts only now, to pass the line. They may show that it cannot.
 	if madeForecasts := c.forecastBefore(it); madeForecasts {
 		return c.waitForSender(it)
 	}
@@ -158,7 +207,7 @@ func (c *call) dependency(earlier line) *item {
 	mayFail := slices.ContainsFunc(margins, margin.exhausted)
 	for _, e := range slices.Backward(earlier) {
 		other := e.item
-		if other.scope == claimsAll || c.chain.claimsAreStale(other) || (other.scope == claimsState && (!counts || mayFail)) {
+		if other.scope == claimsAll || other.scope == claimsLater || c.chain.claimsAreStale(other) || (other.scope == claimsState && (!counts || mayFail)) {
 			return other
 		}
 		for i := range other.effect.touches {

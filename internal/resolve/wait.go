@@ -217,6 +217,8 @@ func (c *Chain) wakeAfter(it *item, abort bool) {
 		if abort && !c.quirks().UnrankedRivals {
 			it.phase++
 		}
+	case it.stage == behind && it.scope == claimsLater && c.followsReadyLeg(it):
+		it.phase = phaseDeciding
 	default:
 		it.phase = phaseFirst
 	}
@@ -224,6 +226,13 @@ func (c *Chain) wakeAfter(it *item, abort bool) {
 	c.keep(it, ready)
 	c.ready.addAt(it.phase, it)
 	c.wakeYielders(k)
+}
+
+// followsReadyLeg reports whether an earlier deciding leg of an item's sender has its turn later in this slot. A call that was tried before
+// that would cost the leg a forecast, and then have to wait for it.
+func (c *Chain) followsReadyLeg(it *item) bool {
+	legs := c.unforecast[it.signer]
+	return legs.hasOlder(it) && legs[0].item.stage == ready && legs[0].item.phase == phaseDeciding
 }
 
 // isLastToVote reports whether all of a bundle's other legs have said yes. Its claim on a counter is then no false one, since
