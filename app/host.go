@@ -57,7 +57,7 @@ type Invocation struct {
 	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
-// Decoded is a call or a query with its arguments decoded. It may be run once, since it can change them.
+// Decoded is a call or a query with its arguments decoded. Unless it is Repeatable it may be run once, since it can change them.
 type Decoded struct {
 	body      body
 	err       *Error

@@ -111,6 +111,7 @@ type call struct {
 	item          *item
 	touches       []touch
 	result        app.Result
+	decoded       app.Runnable // which the run may have used up
 	gasCall       app.Runnable // the call, if gas meters it
 	passed        *cell        // a counter that the call read, set or found short ahead of its holders
 	short, full   *cell        // a counter that it could not take from, or add to

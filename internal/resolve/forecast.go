@@ -383,6 +383,7 @@ func (c *Chain) follow(it, leg *item) {
 		c.stayBehind(it, leg)
 	} else if c.mayPutOffClaims(it) && !countsOnly(c.call.touches) {
 		it.scope = claimsLater
+		c.call.keepDecoded()
 		c.waitBehind(it, leg)
 	} else if c.rehearse(it) {
 		c.waitBehind(it, leg)

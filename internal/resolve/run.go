@@ -73,7 +73,7 @@ func (c *call) run(chain *Chain, final State, it *item, decoded app.Runnable, t 
 		return
 	}
 	in := chain.invocation(it, t.setting, t.sees)
-	in.Scratch = &c.context
+	c.decoded, in.Scratch = decoded, &c.context
 	if decoded.GasLimit() > 0 {
 		c.runOnGas(decoded, in)
 		return
@@ -99,6 +99,13 @@ func (c *call) decode(decoded app.Runnable) app.Runnable {
 		c.fuel += fuelPerDecodedByte * max(decoded.Bytes()-room, 0)
 	}
 	return decoded
+}
+
+// keepDecoded spares the item of the last run, which is going to wait, a second decoding. Its fuel is the same either way.
+func (c *call) keepDecoded() {
+	if d, ok := c.decoded.(*app.Decoded); ok && d.Bytes() <= decodedRoom(c.item.args) && d.Repeatable() {
+		c.item.call = d
+	}
 }
 
 // absorb gives the chain the cells that a run has made and the values that it has loaded, and charges for the run.

@@ -61,6 +61,7 @@ func (c *Chain) rehearseOrPutOff(it *item, putOff bool) bool {
 func (c *Chain) claim(it *item, putOff bool) {
 	result := c.invoke(it, terms{setting: c.setting(), sees: rehearsedState, onlyCounters: putOff})
 	c.noteRevoked(it)
+	c.call.keepDecoded()
 	it.dropClaims()
 	it.claimedIn = uint64(c.cfg.App.Version()) + 1
 	switch run := &c.call; {
