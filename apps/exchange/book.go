@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/loan"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -97,12 +98,14 @@ func (m *market) pageKey(id uint64) string {
 // bytes. A cancel then frees as much as a new key for its owner's balance takes, so a full state does not refuse it.
 // Nothing else pads a page, or a full state would refuse that.
 
-// pageRoom holds a padded page, or one with an order too many, as it is before it splits.
-type pageRoom [2 * pageOrders * restingBytes]byte
+// pageRoom holds a page with an order too many, as it is before it splits.
+type pageRoom [(pageOrders + 1) * restingBytes]byte
 
-// load returns a page without its padding.
-func (m *market) load(state *app.View, side Side, index int, room *pageRoom) (p page, padded bool) {
-	p = state.AppendValue(room[:0], m.pageKey(m.Pages[side].id(index)))
+func (p page) copyTo(room *pageRoom) page { return append(room[:0], p...) }
+
+// load borrows a page without its padding. Only a copy of it may be edited.
+func (m *market) load(state *app.View, side Side, index int) (p page, padded bool) {
+	p = loan.Value(state, m.pageKey(m.Pages[side].id(index)))
 	if len(p) > 0 && p.price(p.count()-1) == 0 {
 		return p[:len(p)/2], true
 	}
@@ -112,7 +115,7 @@ func (m *market) load(state *app.View, side Side, index int, room *pageRoom) (p 
 // store writes a page back, or drops it from the market if it is empty.
 func (m *market) store(ctx *app.Context, side Side, index int, p page, padded bool) {
 	if padded {
-		var room pageRoom
+		var room [2 * pageOrders * restingBytes]byte
 		p = room[:2*copy(room[:], p)]
 	}
 	ctx.Set(m.pageKey(m.Pages[side].id(index)), p)
@@ -142,8 +145,8 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 	}
 	rank := side.rank(o.price)
 	index := m.Pages[side].from(rank + 1)
-	p, _ := m.load(&ctx.View, side, index, new(pageRoom))
-	p = p.insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
+	p, _ := m.load(&ctx.View, side, index)
+	p = p.copyTo(new(pageRoom)).insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
 	if p.count() > pageOrders {
 		if m.Pages[side].count() == maxPages {
 			if evicted, err := m.evict(ctx, side, index); !evicted {
@@ -162,7 +165,7 @@ func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 // instead would let anyone close a market by filling it with bad prices.
 func (m *market) evict(ctx *app.Context, side Side, index int) (bool, error) {
 	for worst := m.Pages[side].count() - 1; worst > index; worst-- {
-		p, _ := m.load(&ctx.View, side, worst, new(pageRoom))
+		p, _ := m.load(&ctx.View, side, worst)
 		if p.hasOrderOf(m.Operator) {
 			continue
 		}
@@ -185,13 +188,13 @@ func (o resting) refund(ctx *app.Context) error {
 func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (int64, error) {
 	pages, rank := m.Pages[side], side.rank(price)
 	for index := pages.from(rank); index < pages.count(); index++ {
-		p, padded := m.load(&ctx.View, side, index, new(pageRoom))
+		p, padded := m.load(&ctx.View, side, index)
 		for i := range p.count() {
 			if p.price(i) != price {
 				continue
 			}
 			if o := p.at(i); o.id == id && o.owner == ctx.Signer() {
-				m.store(ctx, side, index, p.remove(i), padded)
+				m.store(ctx, side, index, p.copyTo(new(pageRoom)).remove(i), padded)
 				ctx.AllowGrowth(bank.BalanceBytes) // for an old page without padding
 				return o.size, o.refund(ctx)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/loan"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -29,14 +30,9 @@ var marketKeys = func() (keys [1 << 8]string) {
 	return keys
 }()
 
+// loadMarket borrows the directories, so an order costs no more in a deep book. They are replaced, and never changed in place.
 func loadMarket(state *app.View, id uint8) (market, error) {
-	return decodeMarket(id, state.Get(marketKeys[id]))
-}
-
-// marketRoom holds a market of up to 160 pages, so that an order need not allocate its copy.
-type marketRoom [2 << 10]byte
-
-func decodeMarket(id uint8, b []byte) (market, error) {
+	b := loan.Value(state, marketKeys[id])
 	if len(b) == 0 {
 		return market{}, ErrNoMarket
 	}

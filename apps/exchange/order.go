@@ -74,18 +74,18 @@ type Cancelled struct {
 	Gone bool  `json:"gone" doc:"the order was not in the book"`
 }
 
-func (t Ticket) open(ctx *app.Context, room *marketRoom) (market, error) {
+func (t Ticket) open(ctx *app.Context) (market, error) {
 	if t.Side == 0 {
 		return market{}, app.ErrBadArguments.Withf("the side is missing")
 	}
 	if err := checkPrice(t.Price); err != nil {
 		return market{}, err
 	}
-	return decodeMarket(t.Market, ctx.AppendValue(room[:0], marketKeys[t.Market]))
+	return loadMarket(&ctx.View, t.Market)
 }
 
 func cancel(ctx *app.Context, t Ticket) (Cancelled, error) {
-	m, err := t.open(ctx, new(marketRoom))
+	m, err := t.open(ctx)
 	if err != nil {
 		return Cancelled{}, err
 	}
@@ -97,7 +97,7 @@ func order(ctx *app.Context, o Order) (Placed, error) {
 	if o.Size < 1 || o.Size > MaxSize {
 		return Placed{}, app.ErrBadArguments.Withf("the size must be from 1 to %d", MaxSize)
 	}
-	m, err := o.open(ctx, new(marketRoom))
+	m, err := o.open(ctx)
 	if err != nil {
 		return Placed{}, err
 	}
@@ -130,8 +130,11 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	side := o.Side.opposite()
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && len(m.Pages[side]) > 0 {
-		p, padded := m.load(&ctx.View, side, 0, new(pageRoom))
-		before := matches
+		p, padded := m.load(&ctx.View, side, 0)
+		if side.rank(p.price(0)) > side.rank(o.Price) {
+			break
+		}
+		p = p.copyTo(new(pageRoom))
 		for wants() && len(p) > 0 && side.rank(p.price(0)) <= side.rank(o.Price) {
 			maker := p.at(0)
 			lots, err := m.fill(ctx, side, maker, min(maker.size, o.Size-placed.Filled))
@@ -147,10 +150,7 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 				p.put(0, maker)
 			}
 		}
-		if matches > before {
-			m.store(ctx, side, 0, p, padded)
-		}
-		if len(p) > 0 {
+		if m.store(ctx, side, 0, p, padded); len(p) > 0 {
 			break
 		}
 	}

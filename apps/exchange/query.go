@@ -57,7 +57,7 @@ func showBook(view *app.View, d Depth) (Book, error) {
 func (m *market) levels(view *app.View, side Side, depth int) []Level {
 	levels := []Level{}
 	for index := range m.Pages[side].count() {
-		p, _ := m.load(view, side, index, new(pageRoom))
+		p, _ := m.load(view, side, index)
 		for i := range p.count() {
 			o := p.at(i)
 			if len(levels) == 0 || levels[len(levels)-1].Price != o.price {
@@ -108,7 +108,7 @@ func auditSide(view *app.View, place uint64, into *bank.Tally) {
 	m, _ := loadMarket(view, uint8(place/2)) // there are two places for each market
 	side := Buy + Side(place%2)
 	for index := range m.Pages[side].count() {
-		p, padded := m.load(view, side, index, new(pageRoom))
+		p, padded := m.load(view, side, index)
 		margin, stored := int64(0), len(p)
 		if padded {
 			stored *= 2
