@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/host"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/parallel"
 	"harborline.example/harborline/internal/speculate"
 	"harborline.example/harborline/internal/wire"
 )
@@ -36,7 +37,7 @@ type Roles func(*layout.Folder, *slog.Logger) (Role, error)
 func Executor(folder *layout.Folder, versions ...*app.Application) Role {
 	return Role{Start: func(cfg node.Config) (node.Core, error) {
 		cfg.Memory, cfg.CheckpointDir = host.UsableMemory(), layout.CheckpointDir(folder.Dir)
-		cfg.Speculator = speculate.New()
+		cfg.Speculator, cfg.CallThread = speculate.New(), new(parallel.Thread)
 		return executor.Start(cfg, versions[0], folder.ChainGenesis, programOf(versions[1:])...)
 	}}
 }

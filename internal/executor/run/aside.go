@@ -177,7 +177,11 @@ func (r *Runner) runAside() {
 	on, began := r.replica, r.cfg.Now()
 	s, cost := r.nextSeries()
 	r.aside.running = true
-	r.compute(cost, func() { s.run(on, &r.cfg, r.program) }, func() {
+	thread := r.cfg.CallThread
+	if cost < largeSlot*entryCost { // the two further wakeups would cost more than cold caches
+		thread = nil
+	}
+	r.compute(cost, func() { thread.Run(func() { s.run(on, &r.cfg, r.program) }) }, func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
 		r.aside = aside{justEnded: true}
