@@ -64,7 +64,7 @@ func TestAChainThatIsOnlyBusyIsNotShedAfterAHiccup(t *testing.T) {
 				r.runs = capacity
 				r.run(5*time.Second, load)
 				require.Empty(t, r.bundles.refused)
-				require.Less(t, r.bundles.longestInAll, 600*time.Millisecond+hiccup)
+				require.Less(t, r.bundles.longestInAll, 750*time.Millisecond+hiccup)
 				require.False(t, r.gateways[0].chains[1].slowed)
 			})
 		}

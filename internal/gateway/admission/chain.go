@@ -35,11 +35,12 @@ type chain struct {
 	awake              bool // it is in Control.awake
 	news               bool // the registry has changed since the last slot
 	flagged, suspended bool
-	stuck              bool // it is flagged, or has stood still for too long
-	lagged             bool // since it became saturated
-	slowed             bool // its limit fell a third below what it held, and it still holds too much
-	staked             int  // the legs that it held when it began to shed, and those that have gone ahead since
-	untilFlagged       int  // what it would do before the log flags it, at its rate when it was last not shed
+	stuck              bool    // it is flagged, or has stood still for too long
+	lagged             bool    // since it became saturated
+	slowed             bool    // its pace and its limit fell by a third, and it still holds too much
+	usual              float64 // its rate when it was last not shed
+	staked             int     // the legs that it held when it began to shed, and those that have gone ahead since
+	untilFlagged       int     // what it would do before the log flags it, at its rate when it was last not shed
 
 	admitted, refused int // legs since counted
 	counted           time.Time
@@ -144,6 +145,13 @@ func (c *chain) hastens() bool {
 	return (c.slowed || now.Sub(c.stood) < calmAfter) && !c.flagged && !c.window.refusing(now) && c.staked < c.shortStopWork()
 }
 
+// slotHasRoom spreads what goes ahead over several slots. All that one slot has is answered at once, so with seconds of work in it
+// the chain would seem to stand still again.
+func (c *chain) slotHasRoom() bool {
+	w := &c.window
+	return w.entered < max(worth(c.usual, w.own+w.gap), w.first)
+}
+
 // shortStopWork is what the chain has lately done in the time after which the log flags it, or what an unknown chain gets.
 func (c *chain) shortStopWork() int { return max(c.untilFlagged, c.window.first) }
 
@@ -178,10 +186,11 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	}
 	w := &c.window
 	w.adjust(now, false)
-	c.slowed = c.lagged && (2*w.held > 3*w.limit || (c.slowed && w.held > w.limit))
+	// What goes ahead past the window keeps it overfull, so only the pace can show that a hiccup is over.
+	c.slowed = c.lagged && 3*w.pace < 2*c.usual && (2*w.held > 3*w.limit || (c.slowed && w.held > w.limit))
 	if !c.sheds(now) {
-		rate, _ := w.best(keptSpans)
-		c.staked, c.untilFlagged = c.legs, worth(rate, bounds.flag+w.before+w.own)
+		c.usual, _ = w.best(keptSpans)
+		c.staked, c.untilFlagged = c.legs, worth(c.usual, bounds.flag+w.before+w.own)
 	}
 	if now.Sub(c.counted).Abs() >= 2*spanLasts {
 		c.shed = float64(c.refused) / float64(c.admitted+c.refused+1)

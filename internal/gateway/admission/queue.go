@@ -363,7 +363,7 @@ func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error
 		var fits bool
 		switch fits, no = c.judge(f, w.claims[w.turns], now); {
 		case no != nil:
-		case fits && w.urgent && f.chain.hastens():
+		case fits && w.urgent && f.chain.hastens() && f.chain.slotHasRoom():
 			f.chain.staked++
 		case !fits || !f.chain.admits(f, w.claims[w.turns]):
 			return false

@@ -23,6 +23,9 @@ type window struct {
 	passed  int
 	entered int // since the last slot
 	left    int // so far
+	// pace is the cost a second that has left in about the last span. A span's rate shows a hiccup for as long as any work that met it is there.
+	pace      float64
+	leftSince int // the last slot
 
 	spans     [keptSpans + 1]span // newest first, beginning with the open one
 	opened    time.Time           // when the open one had its first work, or else when it began
@@ -81,7 +84,7 @@ func (w *window) enter(cost int) { w.held, w.entered = w.held+cost, w.entered+co
 
 // pass takes work that the stage has done. Work leaves once a slot, so a shorter delay than that says nothing.
 func (w *window) pass(cost int, from mark, delay, interval time.Duration, now time.Time) {
-	w.held, w.left = w.held-cost, w.left+cost
+	w.held, w.left, w.leftSince = w.held-cost, w.left+cost, w.leftSince+cost
 	s, done := &w.spans[0], w.left-from.left
 	if delay = max(delay, interval, time.Millisecond); done >= w.telling && (s.least == 0 || delay < s.least) {
 		s.least = delay
@@ -98,6 +101,7 @@ func (w *window) refusing(now time.Time) bool { return now.Sub(w.refused).Abs() 
 func (w *window) adjust(now time.Time, linesFull bool) {
 	elapsed := min(max(now.Sub(w.adjusted), 0), calmAfter)
 	w.adjusted, w.entered = now, 0
+	w.pace, w.leftSince = (w.pace*spanLasts.Seconds()+float64(w.leftSince))/(spanLasts+elapsed).Seconds(), 0
 	w.lastGap, w.gap = elapsed, max(elapsed, w.gap-elapsed)
 	if now.Sub(w.opened).Abs() >= spanLasts && (w.spans[0].rate > 0 || w.held == 0) {
 		copy(w.spans[1:], w.spans[:])
@@ -153,6 +157,9 @@ func (w *window) setLimits() {
 			w.perSlot = max(worth(capacity, w.own+w.gap), 1)
 		}
 		rate = min(rate, float64(w.limit)/(w.before+quickest).Seconds()) // the limit turns over once in a delay
+		if w.paced && w.patience > firstPatience { // a hiccup lowers that rate long after it is over
+			rate = max(rate, w.pace)
+		}
 		w.room = max(int(rate*(way+w.patience).Seconds())-w.limit, int(rate*leastWaiting.Seconds()))
 	} else {
 		w.limit = max(worth(rate, aim), w.first) + w.passed
