@@ -1,0 +1,56 @@
+# A rush on one market
+
+**Problem.** In `rush-on-one-market.toml` a seventh of the valid bundles were refused, while half of the machine was idle. `full-exchange.toml` could not keep up with 100,000 orders a second.
+
+I had each executor of the exchange log when a slot came, was checked, began, had run, had its root and was final. Each gateway logged its window for that chain. Figures on processes are from 32 vCPUs.
+
+## What the trace showed
+
+| | rush | full exchange |
+|---|---|---|
+| entries a second that the chain is offered | 32,000, of which 31% are deciding legs | 100,000 |
+| so the time that each may take | 31 µs | 10 µs |
+| what each took by the clock, at a fifth of that load or a little more | 22 to 23 | 8 to 9 |
+| and with a queue | 29 to 51 | 10 to 15 |
+| runs of the application for each entry | 1.3 to 1.6 | 1 |
+| share of the time in which the calls waited for checks, with a queue | under 0.06 | 0 |
+
+- **The tail between ordering and the outcome is the queue in front of the calls' thread.** At 88,000 orders a second that thread was busy 84% of the time, and a slot waited up to 38 ms. At 102,000 it waited 100. Roots took 10 ms at most then, and the note 3.
+- **Nothing is rolled back behind a failed leg.** That was my first guess. A deciding leg runs last, so a bundle that fails elsewhere never runs here. It costs its place and perhaps a forecast.
+- **A busy signer's calls ran three or four times.** An order waits for its signer's earlier deciding leg, as it has since version 5 of the rules. The leg was then rehearsed for its forecast, and the order for its claims.
+  Once woken, the order was tried ahead of the next leg, which had its turn in the same slot. So it ran, was rehearsed, and waited again. Each run decoded it anew.
+- **A queue makes calls dearer.** While reports are late, nearly every call is stacked: 13,000 at the worst, which fit in no cache.
+- **Admission turned a short excess into refusals,** as told below. A client that is refused once pauses all its traffic for that chain, so the load then came in waves.
+
+**Roofline.** Warm, on one core, an order takes 5.4 µs, and its share of `Apply` 0.5 (`BenchmarkPath/orders`). That allows 170,000 a second. Cells and the table take a quarter of that, in cache misses, and no other part over a tenth.
+The rest of the gap to 9 µs came with the machine: Go gave each slot to another thread, and so to a core with cold caches.
+
+## The calls' thread
+
+For the rows with variants, each executor drew a variant for every ten slots of one run. The host took a seventh of that run's processor time, so these are medians over slots.
+
+| change | gain |
+|---|---|
+| **One thread for all large slots** (`parallel.Thread`) | a rush's entry went from 29.2 µs to 23.2, and an order from 11.6 to 10.7. An earlier study found no gain on 8 cores |
+| **Lost:** that thread also spins between slots | 22.7 and 9.8, for a whole core |
+| **Claims are put off** until a call that only counts could pass, and a woken call follows its sender's legs of the same slot | from 1.57 runs an entry to 1.36 in `BenchmarkPath/rush`. Those that remain of waiting calls end at their first key. It changes the digest, so it is part of version 6 |
+| A waiting call stays decoded if its arguments refer to nothing, and a sender's forecasts are looked up once for a call | with the row above, from 19 allocations an entry to 10. Decoding was 7% of the calls' time, and is now under 2% |
+| The exchange borrows its market and pages | not timed alone. In a book that lost cancels had deepened, copying the market to the heap was a tenth of the thread's time |
+| **Lost:** prefetching entries, spare cells and waiting calls | 26.1 against 26.8 µs for the entries, and 25.0 against 28.2 for the rest; orders did not move. The commit is "Prefetch a slot's entries, cells and waiting calls" |
+| **Lost:** hashing items in pieces of 64 in place of 256 | 5.5 against 5.8 µs for all that follows the calls |
+
+I rejected on paper that a call waits unseen behind one with the same method. It saves the short trial too, but a method that sometimes only counts would then lose its right to pass.
+
+## A busy chain was shed
+
+A chain counted as slowed while its window held half as much again as its limit, and then until it held no more than that. Meanwhile whatever held up a signer's work on other chains went past the window.
+In a rush that is nearly everything. So one hiccup of 200 ms kept the window overfull for seconds, with 20,073 legs against a limit of 8,218. When the allowance for going ahead was used up, bundles got `chain_lagging`.
+
+`TestAChainThatIsOnlyBusyIsNotShedAfterAHiccup` has twelve cases, of which six had refusals. Each row adds to those above it.
+
+| change | cases with refusals |
+|---|---|
+| **Lost:** a chain is slowed only while the window's rate is down by a third | 6. That rate is over a leg's whole stay, so it shows a hiccup for a second |
+| the same with a **pace**, which is what has left in about the last 100 ms | 5. All that had waited went into one slot, and the chain seemed to stand still again |
+| what goes ahead is spread over slots | 2 |
+| once a queue has lasted, the room to wait goes by the pace if that is higher | 0 |
