@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/loan"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
@@ -89,13 +87,6 @@ func (v *View) Get(key string) []byte { return v.memory.copies.Clone(v.get(v.raw
 
 // AppendValue adds a key's value to buf. With a buffer on the stack, it is Get without an allocation.
 func (v *View) AppendValue(buf []byte, key string) []byte { return append(buf, v.get(v.raw(key))...) }
-
-func init() {
-	loan.Value = func(view any, key string) []byte {
-		v := view.(*View)
-		return slices.Clip(v.get(v.raw(key)))
-	}
-}
 
 // Count reads a counter. Unlike Add and Take, it may have to wait for the legs that are changing the counter.
 func (v *View) Count(key string) uint64 { return v.count(v.raw(key)) }

@@ -28,7 +28,7 @@ var layers = [][]string{
 		"internal/display", "internal/system",
 	},
 	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority"},
-	{"internal/node", "internal/quirk", "internal/loan", "internal/speculate", "app"},
+	{"internal/node", "internal/quirk", "internal/speculate", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
 		"internal/resolve", "internal/pass", "internal/state",

@@ -35,7 +35,7 @@ For the rows with variants, each executor drew a variant for every ten slots of 
 | **Lost:** that thread also spins between slots | 22.7 and 9.8, for a whole core |
 | **Claims are put off** until a call that only counts could pass, and a woken call follows its sender's legs of the same slot | from 1.57 runs an entry to 1.36 in `BenchmarkPath/rush`. Those that remain of waiting calls end at their first key. It changes the digest, so it is part of version 6 |
 | A waiting call stays decoded if its arguments refer to nothing, and a sender's forecasts are looked up once for a call | with the row above, from 19 allocations an entry to 10. Decoding was 7% of the calls' time, and is now under 2% |
-| The exchange borrows its market and pages | not timed alone. In a book that lost cancels had deepened, copying the market to the heap was a tenth of the thread's time |
+| The exchange reads its market and pages in place (`View.Peek`) | not timed alone. In a book that lost cancels had deepened, copying the market to the heap was a tenth of the thread's time |
 | **Lost:** prefetching entries, spare cells and waiting calls | 26.1 against 26.8 µs for the entries, and 25.0 against 28.2 for the rest; orders did not move. The commit is "Prefetch a slot's entries, cells and waiting calls" |
 | **Lost:** hashing items in pieces of 64 in place of 256 | 5.5 against 5.8 µs for all that follows the calls |
 

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/loan"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -20,22 +19,28 @@ const (
 
 // directory lists a side's pages, best first. None is empty. Each has its id in 8 bytes and its bound in 4.
 // Like a page, it is used as it is stored: decoding it would cost every order more than its search does.
-type directory []byte
+type directory struct{ app.Stored }
 
 const entryBytes = 12
 
-func (d directory) count() int { return len(d) / entryBytes }
+func (d directory) count() int { return d.Len() / entryBytes }
 
-func (d directory) id(i int) uint64 { return binary.BigEndian.Uint64(d[i*entryBytes:]) }
+func (d directory) id(i int) uint64 { return d.Uint64(i * entryBytes) }
 
 // bound is no better than any rank in page i, and no worse than any in the next. The last page's means nothing.
 func (d directory) bound(i int) int64 {
-	return int64(int32(binary.BigEndian.Uint32(d[i*entryBytes+8:])))
+	return int64(int32(d.Uint32(i*entryBytes + 8)))
 }
 
 // from returns the first page that may hold an order of this rank or a worse one.
 func (d directory) from(rank int64) int {
 	return sort.Search(max(d.count()-1, 0), func(i int) bool { return d.bound(i) >= rank })
+}
+
+// with returns a directory that has an entry, or none, in place of pages from up to to.
+func (d directory) with(from, to int, entry []byte) directory {
+	before := d.Slice(0, from*entryBytes).AppendTo(make([]byte, 0, d.Len()+len(entry)))
+	return directory{app.StoredOf(d.Slice(to*entryBytes, d.Len()).AppendTo(append(before, entry...)))}
 }
 
 // resting is an order in a book.
@@ -46,23 +51,32 @@ type resting struct {
 	margin      int64 // set aside for each lot
 }
 
-// page is orders of restingBytes each: the owner, then the id, size, price and margin, in 8, 8, 4 and 4 bytes.
-// It is edited as it is stored, since most calls look at only a few of its orders.
-type page []byte
+// storedPage is orders of restingBytes each: the owner, then the id, size, price and margin, in 8, 8, 4 and 4 bytes.
+// It is read as it is stored, since most calls look at only a few of its orders.
+type storedPage struct{ app.Stored }
 
 const restingBytes = 56
 
-func (p page) count() int { return len(p) / restingBytes }
+func (p storedPage) count() int { return p.Len() / restingBytes }
 
-func (p page) price(i int) int64 { return int64(binary.BigEndian.Uint32(p[i*restingBytes+48:])) }
+func (p storedPage) price(i int) int64 { return int64(p.Uint32(i*restingBytes + 48)) }
 
-func (p page) at(i int) resting {
-	b := p[i*restingBytes:][:restingBytes]
+func (p storedPage) at(i int) resting {
+	at := i * restingBytes
 	return resting{
-		owner: app.Account(b), id: binary.BigEndian.Uint64(b[32:]), size: int64(binary.BigEndian.Uint64(b[40:])),
-		price: p.price(i), margin: int64(binary.BigEndian.Uint32(b[52:])),
+		owner: p.Account(at), id: p.Uint64(at + 32), size: int64(p.Uint64(at + 40)), price: p.price(i), margin: int64(p.Uint32(at + 52)),
 	}
 }
+
+// page is a copy that is being edited.
+type page []byte
+
+// pageRoom holds a page with an order too many, as it is before it splits.
+type pageRoom [(pageOrders + 1) * restingBytes]byte
+
+func (p storedPage) copyTo(room *pageRoom) page { return p.AppendTo(room[:0]) }
+
+func (p page) read() storedPage { return storedPage{app.StoredOf(p)} }
 
 func (p page) put(i int, o resting) {
 	b := p[i*restingBytes:][:restingBytes]
@@ -81,7 +95,7 @@ func (p page) insert(i int, o resting) page {
 
 func (p page) remove(i int) page { return slices.Delete(p, i*restingBytes, (i+1)*restingBytes) }
 
-func (p page) hasOrderOf(owner app.Account) bool {
+func (p storedPage) hasOrderOf(owner app.Account) bool {
 	for i := range p.count() {
 		if p.at(i).owner == owner {
 			return true
@@ -98,16 +112,11 @@ func (m *market) pageKey(id uint64) string {
 // bytes. A cancel then frees as much as a new key for its owner's balance takes, so a full state does not refuse it.
 // Nothing else pads a page, or a full state would refuse that.
 
-// pageRoom holds a page with an order too many, as it is before it splits.
-type pageRoom [(pageOrders + 1) * restingBytes]byte
-
-func (p page) copyTo(room *pageRoom) page { return append(room[:0], p...) }
-
-// load borrows a page without its padding. Only a copy of it may be edited.
-func (m *market) load(state *app.View, side Side, index int) (p page, padded bool) {
-	p = loan.Value(state, m.pageKey(m.Pages[side].id(index)))
-	if len(p) > 0 && p.price(p.count()-1) == 0 {
-		return p[:len(p)/2], true
+// load returns a page without its padding.
+func (m *market) load(state *app.View, side Side, index int) (p storedPage, padded bool) {
+	p = storedPage{state.Peek(m.pageKey(m.Pages[side].id(index)))}
+	if p.Len() > 0 && p.price(p.count()-1) == 0 {
+		return storedPage{p.Slice(0, p.Len()/2)}, true
 	}
 	return p, false
 }
@@ -120,7 +129,7 @@ func (m *market) store(ctx *app.Context, side Side, index int, p page, padded bo
 	}
 	ctx.Set(m.pageKey(m.Pages[side].id(index)), p)
 	if len(p) == 0 {
-		m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], m.Pages[side][(index+1)*entryBytes:])
+		m.Pages[side] = m.Pages[side].with(index, index+1, nil)
 		m.save(ctx)
 	}
 }
@@ -128,9 +137,9 @@ func (m *market) store(ctx *app.Context, side Side, index int, p page, padded bo
 // addPage puts a new page before the one at index.
 func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	m.NextPage++
-	bound := side.rank(p.price(p.count() - 1))
+	bound := side.rank(p.read().price(p.read().count() - 1))
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
-	m.Pages[side] = slices.Concat(m.Pages[side][:index*entryBytes], entry, m.Pages[side][index*entryBytes:])
+	m.Pages[side] = m.Pages[side].with(index, index, entry)
 	m.store(ctx, side, index, p, !quirk.Of(ctx).NoPadding)
 	m.save(ctx)
 }
@@ -139,15 +148,15 @@ func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 // It reports false, and does nothing, if the book is full of better orders.
 func (m *market) rest(ctx *app.Context, side Side, o resting) (bool, error) {
 	o.margin = m.initialMargin() + max(side.sign()*(o.price-m.Mark), 0) // and the loss at the mark, were it to trade
-	if len(m.Pages[side]) == 0 {
+	if m.Pages[side].count() == 0 {
 		m.addPage(ctx, side, 0, page(nil).insert(0, o))
 		return true, takeMargin(ctx, o.owner, o.margin*o.size)
 	}
 	rank := side.rank(o.price)
 	index := m.Pages[side].from(rank + 1)
-	p, _ := m.load(&ctx.View, side, index)
-	p = p.copyTo(new(pageRoom)).insert(sort.Search(p.count(), func(i int) bool { return side.rank(p.price(i)) > rank }), o)
-	if p.count() > pageOrders {
+	old, _ := m.load(&ctx.View, side, index)
+	p := old.copyTo(new(pageRoom)).insert(sort.Search(old.count(), func(i int) bool { return side.rank(old.price(i)) > rank }), o)
+	if old.count() >= pageOrders {
 		if m.Pages[side].count() == maxPages {
 			if evicted, err := m.evict(ctx, side, index); !evicted {
 				return false, err

@@ -2,11 +2,9 @@ package exchange
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/loan"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -30,26 +28,25 @@ var marketKeys = func() (keys [1 << 8]string) {
 	return keys
 }()
 
-// loadMarket borrows the directories, so an order costs no more in a deep book. They are replaced, and never changed in place.
+// loadMarket does not copy the directories, so an order costs no more in a deep book.
 func loadMarket(state *app.View, id uint8) (market, error) {
-	b := loan.Value(state, marketKeys[id])
-	if len(b) == 0 {
+	b := state.Peek(marketKeys[id])
+	if b.Len() == 0 {
 		return market{}, ErrNoMarket
 	}
-	pages, bids := b[56:], binary.BigEndian.Uint32(b[52:])
+	asks := 56 + int(b.Uint32(52))
 	return market{
-		ID: id, Operator: app.Account(b), Mark: int64(binary.BigEndian.Uint64(b[32:])),
-		NextPage: binary.BigEndian.Uint64(b[40:]), Session: binary.BigEndian.Uint32(b[48:]),
-		Pages: [...]directory{Buy: pages[:bids:bids], Sell: pages[bids:]},
+		ID: id, Operator: b.Account(0), Mark: int64(b.Uint64(32)), NextPage: b.Uint64(40), Session: b.Uint32(48),
+		Pages: [...]directory{Buy: {b.Slice(56, asks)}, Sell: {b.Slice(asks, b.Len())}},
 	}, nil
 }
 
 func (m *market) save(ctx *app.Context) {
-	header := append(make([]byte, 0, 56), m.Operator[:]...)
-	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(m.Session)<<32 | uint64(len(m.Pages[Buy]))} {
+	header := append(make([]byte, 0, 56+m.Pages[Buy].Len()+m.Pages[Sell].Len()), m.Operator[:]...)
+	for _, field := range []uint64{uint64(m.Mark), m.NextPage, uint64(m.Session)<<32 | uint64(m.Pages[Buy].Len())} {
 		header = binary.BigEndian.AppendUint64(header, field)
 	}
-	ctx.Set(marketKeys[m.ID], slices.Concat(header, []byte(m.Pages[Buy]), []byte(m.Pages[Sell])))
+	ctx.Set(marketKeys[m.ID], m.Pages[Sell].AppendTo(m.Pages[Buy].AppendTo(header)))
 }
 
 // initialMargin and maintenanceMargin are for one lot: a tenth and a twentieth of the mark price, rounded up.

@@ -129,14 +129,14 @@ func order(ctx *app.Context, o Order) (Placed, error) {
 func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, err error) {
 	side := o.Side.opposite()
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
-	for wants() && len(m.Pages[side]) > 0 {
-		p, padded := m.load(&ctx.View, side, 0)
-		if side.rank(p.price(0)) > side.rank(o.Price) {
+	for wants() && m.Pages[side].count() > 0 {
+		best, padded := m.load(&ctx.View, side, 0)
+		if side.rank(best.price(0)) > side.rank(o.Price) {
 			break
 		}
-		p = p.copyTo(new(pageRoom))
-		for wants() && len(p) > 0 && side.rank(p.price(0)) <= side.rank(o.Price) {
-			maker := p.at(0)
+		p := best.copyTo(new(pageRoom))
+		for wants() && len(p) > 0 && side.rank(p.read().price(0)) <= side.rank(o.Price) {
+			maker := p.read().at(0)
 			lots, err := m.fill(ctx, side, maker, min(maker.size, o.Size-placed.Filled))
 			if err != nil {
 				return placed, matches, err

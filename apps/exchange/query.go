@@ -96,8 +96,8 @@ func showPositions(view *app.View, h bank.Holder) (Portfolio, error) {
 func auditPositions(view *app.View, account app.Account, into *bank.Tally) {
 	into.Count(0, 0) // for reading held
 	for m, p := range positionsOf(view, account) {
-		into.Count(0, len(m.Pages[Buy])+len(m.Pages[Sell])) // for reading the market
-		into.Count(0, 0)                                    // and perhaps a closing price
+		into.Count(0, m.Pages[Buy].Len()+m.Pages[Sell].Len()) // for reading the market
+		into.Count(0, 0)                                      // and perhaps a closing price
 		into.Count(p.Cash, 0)
 		into.CountNet(int(m.ID), p.Size)
 	}
@@ -109,7 +109,7 @@ func auditSide(view *app.View, place uint64, into *bank.Tally) {
 	side := Buy + Side(place%2)
 	for index := range m.Pages[side].count() {
 		p, padded := m.load(view, side, index)
-		margin, stored := int64(0), len(p)
+		margin, stored := int64(0), p.Len()
 		if padded {
 			stored *= 2
 		}
