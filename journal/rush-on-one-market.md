@@ -54,3 +54,8 @@ In a rush that is nearly everything. So one hiccup of 200 ms kept the window ove
 | the same with a **pace**, which is what has left in about the last 100 ms | 5. All that had waited went into one slot, and the chain seemed to stand still again |
 | what goes ahead is spread over slots | 2 |
 | once a queue has lasted, the room to wait goes by the pace if that is higher | 0 |
+
+## A page that was not there
+
+Reading pages in place changed the recorded digests of version 2 of the rules. A trial run sees each key as its first holder leaves it, so it can find a page gone that its market still lists.
+The old loop then read that page until its fuel ran out, where mine panicked. It does so again. Ending that loop at once would need a quirk of its own, and is not done.

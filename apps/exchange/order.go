@@ -131,7 +131,9 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && m.Pages[side].count() > 0 {
 		best, padded := m.load(&ctx.View, side, 0)
-		if side.rank(best.price(0)) > side.rank(o.Price) {
+		if best.count() == 0 { // a trial run can see a page go before its market does, and then runs out of fuel
+			continue
+		} else if side.rank(best.price(0)) > side.rank(o.Price) {
 			break
 		}
 		p := best.copyTo(new(pageRoom))
