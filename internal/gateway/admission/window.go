@@ -157,7 +157,7 @@ func (w *window) setLimits() {
 			w.perSlot = max(worth(capacity, w.own+w.gap), 1)
 		}
 		rate = min(rate, float64(w.limit)/(w.before+quickest).Seconds()) // the limit turns over once in a delay
-		if w.paced && w.patience > firstPatience { // a hiccup lowers that rate long after it is over
+		if w.paced && w.patience > firstPatience {                       // a hiccup lowers that rate long after it is over
 			rate = max(rate, w.pace)
 		}
 		w.room = max(int(rate*(way+w.patience).Seconds())-w.limit, int(rate*leastWaiting.Seconds()))
