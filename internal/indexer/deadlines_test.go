@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,11 +70,12 @@ func timeToCommit(t *testing.T, delay func(address, sql string) time.Duration) t
 func TestAFeedLeavesAnAddressThatFallsSilent(t *testing.T) {
 	for _, at := range []string{"BEGIN", "UPDATE", "savepoint", "INSERT", "commit"} {
 		synctest.Test(t, func(t *testing.T) {
-			silent := false
+			var silent atomic.Bool
 			took := timeToCommit(t, func(address, sql string) time.Duration {
 				if !strings.HasPrefix(address, "first") {
 					return 0
-				} else if silent = silent || strings.HasPrefix(sql, at); silent {
+				} else if strings.HasPrefix(sql, at) || silent.Load() {
+					silent.Store(true)
 					return 24 * time.Hour
 				}
 				return 0
