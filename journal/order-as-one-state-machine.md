@@ -66,3 +66,26 @@ the record's detail was not kept, so we could not reproduce it.
 
 We expected the code to shrink by 600 to 900 lines, and were wrong. It grew from 1,988 lines to about 2,700, with signing and the queues counted in both. The study's saving came from the narrower promise. What is gained is that the rule is one function of 35 lines, which can be simulated.
 
+The client's cost did not change measurably. All runs were alternated, on four cores of a machine that was heavily loaded by other work.
+
+| | before | after |
+|---|---|---|
+| `scripts/client-speed`, 256 callers of one key: CPU for a transfer, three runs | 62, 62, 63 µs | 60, 62, 59 µs |
+| the same, for a bundle | 80, 75, 79 µs | 79, 79, 78 µs |
+| `BenchmarkDispatcher`: bytes for a submission, in three allocations | 865 | 916 |
+| `smoke.toml` at 2,500 a second, 14 runs each: the generator's cores | 0.30 to 0.35 | 0.29 to 0.35 |
+| the same: a bundle's p99 | 105 to 483 ms | 170 to 848 ms |
+
+The last row says little, since runs of one program differed by a factor of four. The new client had the worse p99 in 10 of the 14 pairs, so it should be measured again on a quiet machine. The first version took 1,280 bytes for a submission; reusing empty lines and leaving out the room for a second leg brought that down.
+
+## Bundles that wait in their client
+
+This is older than the rebuild, and remains. A bundle whose signer has unsaved calls on two of its chains, at two gateways, waits until one of them is saved, or it could overtake that one. In the workload above we counted the calls that waited for over 1 ms before their first attempt.
+We then tried, in a scratch copy, sending a signer's next call to the gateway that has its last unsaved one, on any chain.
+
+| | bundles that waited, of 1,451 | transactions, of about 23,500 |
+|---|---|---|
+| as built, three runs | 129, 94, 112 | 234, 178, 176 |
+| a signer stays with one gateway, two runs | 20, 15 | 55, 33 |
+
+So about 8% of the bundles wait for one more saving, which is well inside their p99. The change is not built. It takes busy signers' calls away from their chains' usual gateways, so batches get more sections, and four chains on a loaded machine can show neither that cost nor the gain in latency.
