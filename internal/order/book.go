@@ -68,7 +68,7 @@ func (b *Book[C, Q]) Resign(c *Call[C, Q], at []Position) {
 	c.state = Signing
 	for i := range c.Legs {
 		leg := &c.Legs[i]
-		leg.At, leg.Passed = at[i], false
+		leg.At, leg.Passed, leg.spent = at[i], false, leg.spent && at[i] == leg.At
 		leg.clear = leg.line.groups[looseAwaited].keptOutBy(leg.At, c.Life)
 	}
 }
@@ -82,7 +82,7 @@ func (b *Book[C, Q]) Depart(c *Call[C, Q]) {
 	for i := range c.Legs {
 		leg, l := &c.Legs[i], c.Legs[i].line
 		// A repeat adds nothing to an original that cannot run late, and its line may be in another lane by now.
-		if first := leg.original(c.twin); leg.Way == Unordered || (first != nil && !first.open) || (leg.At.Lane == 0 && c.Awaited) {
+		if first := leg.original(c.twin); leg.Way == Unordered || leg.spent || (first != nil && !first.open) || (leg.At.Lane == 0 && c.Awaited) {
 			continue
 		}
 		if leg.At.Lane != 0 {
@@ -166,6 +166,9 @@ func (b *Book[C, Q]) End(c *Call[C, Q]) {
 	if c.state == Ended {
 		return
 	}
+	if c.state.abandoned() {
+		b.spendRepeats(c)
+	}
 	b.move(c, Ended)
 	if last := b.byID[c.ID]; last == c && c.twin == nil {
 		delete(b.byID, c.ID)
@@ -175,6 +178,19 @@ func (b *Book[C, Q]) End(c *Call[C, Q]) {
 		for ; last != nil; last = last.twin {
 			if last.twin == c {
 				last.twin = c.twin
+			}
+		}
+	}
+}
+
+// spendRepeats keeps the waiting repeats of a call that is about to be forgotten from passing for new calls. Those that the client
+// cannot sign again would be refused as never sent, though their original may have committed.
+func (b *Book[C, Q]) spendRepeats(c *Call[C, Q]) {
+	for later := b.byID[c.ID]; later != nil && later != c; later = later.twin {
+		for i := range later.Legs {
+			leg := &later.Legs[i]
+			if first := leg.original(later.twin); first != nil && first.call == c && (leg.Way == Prompt || leg.Way == Fixed) && leg.At.Lane != 0 {
+				leg.spent = true
 			}
 		}
 	}

@@ -86,6 +86,8 @@ type Leg[C, Q any] struct {
 	clear bool
 	// stranded says that it has waited behind a call without a position, which was then abandoned.
 	stranded bool
+	// spent says that it repeats a sending that can no longer run late, and that the Book has forgotten while it waited.
+	spent bool
 }
 
 // Call returns the call of a leg that has joined.

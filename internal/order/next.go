@@ -65,7 +65,7 @@ func (l *Leg[C, Q]) step() Step {
 	if !l.isDue() {
 		inTurn = Wait
 	}
-	if l.Way == Unordered || l.original(l.call.twin) != nil { // the same bytes again are no later call
+	if l.Way == Unordered || l.spent || l.original(l.call.twin) != nil { // the same bytes again are no later call
 		return inTurn
 	}
 	inLane := l.At.Lane == line.lane

@@ -105,7 +105,9 @@ export class Book<C, Q> {
   resign(call: Call<C, Q>, at: Position[]): void {
     call.state = "signing";
     call.legs.forEach((leg, i) => {
-      [leg.at, leg.passed] = [at[i] ?? leg.at, false];
+      const moved = at[i] ?? leg.at;
+      leg.isSpent &&= moved.lane === leg.at.lane && moved.number === leg.at.number;
+      [leg.at, leg.passed] = [moved, false];
       leg.isClear = leg.line?.looseAwaited.areKeptOutBy(leg.at, call.life) ?? true;
     });
   }
@@ -120,7 +122,7 @@ export class Book<C, Q> {
     for (const leg of call.legs) {
       const { line, at } = leg;
       // A repeat adds nothing to an original that cannot run late, and its line may be in another lane by now.
-      if (!line || leg.way === "unordered" || leg.original(call.twin)?.isOpen === false) continue;
+      if (!line || leg.way === "unordered" || leg.isSpent || leg.original(call.twin)?.isOpen === false) continue;
       if (!at.lane && call.isAwaited) continue;
       if (at.lane) {
         line.top = Math.max(at.lane === line.lane ? line.top : 0, rankOf(at));
@@ -185,12 +187,26 @@ export class Book<C, Q> {
   /** Takes out a call that never left the client, or whose id is settled. */
   end(call: Call<C, Q>): void {
     if (call.state === "ended") return;
+    if (call.isAbandoned) this.#spendRepeats(call);
     this.#move(call, "ended");
     this.#gone.delete(call);
     const last = this.#byId.get(call.id);
     if (last === call && call.twin) this.#byId.set(call.id, call.twin);
     else if (last === call) this.#byId.delete(call.id);
     else for (let later = last; later; later = later.twin) if (later.twin === call) later.twin = call.twin;
+  }
+
+  /**
+   * Keeps the waiting repeats of a call that is about to be forgotten from passing for new calls. Those that the client cannot
+   * sign again would be refused as never sent, though their original may have committed.
+   */
+  #spendRepeats(call: Call<C, Q>): void {
+    for (let later = this.#byId.get(call.id); later && later !== call; later = later.twin) {
+      for (const leg of later.legs) {
+        const cannotMove = leg.way === "prompt" || leg.way === "fixed";
+        if (cannotMove && leg.at.lane && leg.original(later.twin)?.call === call) leg.isSpent = true;
+      }
+    }
   }
 
   /** Is for an id that is in the log or has expired. None of its calls can run late, whatever their positions. */

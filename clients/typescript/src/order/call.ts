@@ -98,6 +98,8 @@ export class Leg<C, Q> implements Part {
   isClear = false;
   /** It has waited behind a call without a position, which was then abandoned. */
   isStranded = false;
+  /** It repeats a sending that can no longer run late, and that the Book has forgotten while it waited. */
+  isSpent = false;
 
   constructor(
     readonly call: Call<C, Q>,

@@ -22,7 +22,7 @@ export const isDue = <C, Q>({ before }: Leg<C, Q>): boolean => !before?.call.isU
 export function stepOf<C, Q>(leg: Leg<C, Q>, line: Line<C, Q>): Step {
   const { at, way, call } = leg;
   const inTurn = isDue(leg) ? "leave" : "wait";
-  if (way === "unordered" || leg.original(call.twin)) return inTurn; // the same bytes again are no later call
+  if (way === "unordered" || leg.isSpent || leg.original(call.twin)) return inTurn; // the same bytes again are no later call
 
   const { pursued, awaited, loose, looseAwaited, bare } = line;
   const inLane = at.lane === line.lane;
