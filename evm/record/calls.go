@@ -99,6 +99,8 @@ func (list Records) Transaction(i int, method string, id wire.ID, rules wire.Rul
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || method != MethodCalls {
 		return tx, err
+	} else if rules > wire.NewestRules { // they may show the call otherwise, and all servers must give it one hash
+		return nil, wire.ErrNewerRules
 	}
 	nonce := uint64(i)
 	if !quirk.Of(quirk.Under(rules)).LowLegNonces {
