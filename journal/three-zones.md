@@ -67,15 +67,23 @@ Executors keep their majority, and A = L for them.
 
 ## What the check found
 
-Three counts did not go through `Faults()`, and a renaming would have left them wrong.
+Two counts did not go through `Faults()`, and a renaming would have left them wrong.
 
 - The audit worked out a certificate's quorum from the code, as 12 − 4 + 1. It would have called every batch with 8 signers unproven.
-- The search for lost batches took a batch for lost once a quorum lacked it. With 8 of 12, it would have offered to give up batches that 4 nodes can rebuild.
 - The peers that account for a restarted node were capped at Q − 1, which is 7. Those can be the 4 that did not sign and the 3 liars.
   With 8, a storage node that restarts while a zone is out signs at once, but is ready only when its old receipts have expired.
 
-**A wrong guess.** We expected every disaster of the simulator to hold as it was. One seed in 80 lost batches: a zone was cut off, so certificates had just the other 8 signers, and then 5 of those lost their disks.
+**Wrong guesses.** The search for lost batches picked those that a quorum lacks, and we took that for a third such bug. But its test passed with the old count too: a later step counts each batch's shards.
+
+We also expected every disaster of the simulator to hold as it was. One seed in 80 lost batches: a zone was cut off, so certificates had just the other 8 signers, and then 5 of those lost their disks.
 That is the price above, and past the fault model. The disaster that takes storage's quorum assumes that it loses no batch, so these seeds leave it to the range in which the admins give batches up.
+
+## Tests
+
+Three wrong thresholds are planted (`plant/zones.toml`). With a quorum of 5 of 9 beside 2 liars, the 36th seed had two blocks in one slot. A storm ends with every node back, so it cannot catch a count that waits for a lost zone.
+A scripted run does: two zones go on alone, and come back from a power cut.
+
+By hand, on real processes, we killed one zone for good, then killed and restarted the other two, and replaced the lost zone's 3 sequencers and 4 storage nodes in turn. Each change was admitted at its first try, calls went on, and the audit passed.
 
 ## Older clients
 

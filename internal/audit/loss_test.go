@@ -275,7 +275,7 @@ func TestALongLossIsGivenUpInParts(t *testing.T) {
 	}
 	found, err := r.find(t)
 	require.NoError(t, err)
-	require.Zero(t, found.Count)
+	require.Equal(t, []wire.LostSpan{{First: 2, Last: 2}}, found.Spans)
 }
 
 func TestBatchesNextToLostSlotsCanBeGivenUp(t *testing.T) {
@@ -293,11 +293,12 @@ func TestBatchesNextToLostSlotsCanBeGivenUp(t *testing.T) {
 	})
 }
 
-func TestABatchThatAQuorumOfEightLacksIsNotLost(t *testing.T) {
+func TestWithAQuorumOfEightABatchIsLostOnlyOnceNineLackIt(t *testing.T) {
 	r := newRuin()
 	r.n = sim.InThreeZones()
 	r.order(ruined{0, 8})
+	r.order(ruined{0, 9})
 	found, err := r.find(t)
 	require.NoError(t, err)
-	require.Zero(t, found.Count)
+	require.Equal(t, []wire.LostSpan{{First: 2, Last: 2}}, found.Spans)
 }

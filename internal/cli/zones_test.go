@@ -71,7 +71,7 @@ func TestStatusAndChangesSayWhatTheLossOfAZoneWouldStop(t *testing.T) {
 	localnettest.Start(t, net)
 
 	const risk = "The loss of zone a would stop ordering (2 sequencers left, 3 needed), and saving (2 storage nodes left, 3 needed)."
-	u.awaitStatus(0, risk, "evenly over 4 zones or more", "its loss would stop")
+	u.awaitStatus(0, risk, "evenly over 4 zones or more", "its loss alone would stop")
 
 	notes := func(line string) string {
 		code, _, stderr := u.try(line + " --out next.change")

@@ -80,7 +80,7 @@ func (v *Report) Write(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", c.Name, c.Answering, c.Size, c.Needed, c.LagSlots, c.writers(), c.State)
 	}
 	if len(v.Zones) > 0 {
-		fmt.Fprint(table, "\nzone\tnodes\tits loss would stop\n")
+		fmt.Fprint(table, "\nzone\tnodes\tits loss alone would stop\n")
 	}
 	for _, z := range v.Zones {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", z.Name, z.Nodes, cmp.Or(z.stopped(), "nothing"))
