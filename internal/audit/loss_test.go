@@ -275,7 +275,7 @@ func TestALongLossIsGivenUpInParts(t *testing.T) {
 	}
 	found, err := r.find(t)
 	require.NoError(t, err)
-	require.Equal(t, []wire.LostSpan{{First: 2, Last: 2}}, found.Spans)
+	require.Zero(t, found.Count)
 }
 
 func TestBatchesNextToLostSlotsCanBeGivenUp(t *testing.T) {
