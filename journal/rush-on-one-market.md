@@ -37,6 +37,7 @@ For the rows with variants, each executor drew a variant for every ten slots of 
 | A waiting call stays decoded if its arguments refer to nothing, and a sender's forecasts are looked up once for a call | with the row above, from 19 allocations an entry to 10. Decoding was 7% of the calls' time, and is now under 2% |
 | The exchange reads its market and pages in place (`View.Peek`) | not timed alone. In a book that lost cancels had deepened, copying the market to the heap was a tenth of the thread's time |
 | **Lost:** prefetching entries, spare cells and waiting calls | 26.1 against 26.8 µs for the entries, and 25.0 against 28.2 for the rest; orders did not move. The commit is "Prefetch a slot's entries, cells and waiting calls" |
+| **Lost:** bits of an id's hash in the table of used ids | 72 to 107 ns an id against 70 to 107 (`BenchmarkEntry`) |
 | **Lost:** hashing items in pieces of 64 in place of 256 | 5.5 against 5.8 µs for all that follows the calls |
 
 I rejected on paper that a call waits unseen behind one with the same method. It saves the short trial too, but a method that sometimes only counts would then lose its right to pass.
@@ -44,7 +45,7 @@ I rejected on paper that a call waits unseen behind one with the same method. It
 ## A busy chain was shed
 
 A chain counted as slowed while its window held half as much again as its limit, and then until it held no more than that. Meanwhile whatever held up a signer's work on other chains went past the window.
-In a rush that is nearly everything. So one hiccup of 200 ms kept the window overfull for seconds, with 20,073 legs against a limit of 8,218. When the allowance for going ahead was used up, bundles got `chain_lagging`.
+In a rush that is nearly everything. So after a hiccup the window stayed overfull: in one second of the trace it held up to 20,073 legs, and its limit was as low as 8,218. When the allowance for going ahead was used up, bundles got `chain_lagging`.
 
 `TestAChainThatIsOnlyBusyIsNotShedAfterAHiccup` has twelve cases, of which six had refusals. Each row adds to those above it.
 
@@ -54,6 +55,8 @@ In a rush that is nearly everything. So one hiccup of 200 ms kept the window ove
 | the same with a **pace**, which is what has left in about the last 100 ms | 5. All that had waited went into one slot, and the chain seemed to stand still again |
 | what goes ahead is spread over slots | 2 |
 | once a queue has lasted, the room to wait goes by the pace if that is higher | 0 |
+
+The trace also had the gateway's own window saturated for much of the rush, and slots stretched to 30 or 40 ms. At first I read that column as the chain's being slowed, and so gave the latch more of the blame than it has.
 
 ## A page that was not there
 
