@@ -61,4 +61,4 @@ The trace also had the gateway's own window saturated for much of the rush, and 
 ## A page that was not there
 
 Reading pages in place changed the recorded digests of version 2 of the rules. A trial run sees each key as its first holder leaves it, so it can find a page gone that its market still lists.
-The old loop then read that page until its fuel ran out, where mine panicked. It does so again. Ending that loop at once would need a quirk of its own, and is not done.
+The old loop then read that page until its fuel ran out, where mine panicked. Old slots still do that. From version 6 on, the order stops there.

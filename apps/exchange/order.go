@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/quirk"
 )
 
 // MaxMatches is how many resting orders one order may meet. What is then left of it neither trades nor rests.
@@ -131,9 +132,9 @@ func (m *market) match(ctx *app.Context, o *Order) (placed Placed, matches int, 
 	wants := func() bool { return placed.Filled < o.Size && matches < MaxMatches }
 	for wants() && m.Pages[side].count() > 0 {
 		best, padded := m.load(&ctx.View, side, 0)
-		if best.count() == 0 { // a trial run can see a page go before its market does, and then runs out of fuel
+		if gone := best.count() == 0; gone && quirk.Of(ctx).EndlessMatch { // a trial run can see a page go before its market does
 			continue
-		} else if side.rank(best.price(0)) > side.rank(o.Price) {
+		} else if gone || side.rank(best.price(0)) > side.rank(o.Price) {
 			break
 		}
 		p := best.copyTo(new(pageRoom))
