@@ -135,11 +135,14 @@ export class Signing {
     const [first] = legs;
     if (first === undefined) return undefined;
     const source = this.#sources[first];
-    if (source !== "offered" && this.keepsOrder && (source === "passed" || this.copies === 0)) {
+    const isAsked = legs.some((i) => this.#sources[i] === "offered");
+    if (!isAsked && this.keepsOrder && (source === "passed" || this.copies === 0)) {
       // A co-signer may take long, so that one gets a lane in which nothing overtakes it.
       const isForCosigner = source !== "passed" && this.unsigned.length > 1;
       if (isForCosigner) this.#place(legs, { lane: freshLane(), number: 1 });
-      for (const i of isForCosigner ? legs : this.#offer(signer, legs, false)) this.#sources[i] = "offered";
+      const served = isForCosigner ? legs : this.#offer(signer, legs, false);
+      // The others need a signature in another lane, and are owed a position though the first signature is known by then.
+      for (const i of legs) this.#sources[i] = served.includes(i) ? "offered" : "passed";
     }
     const asked = legs.find((i) => this.#sources[i] === "offered");
     return asked === undefined ? { ...(this.#legs[first] as wire.Leg), ...noPosition } : this.#legs[asked];

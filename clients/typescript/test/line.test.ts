@@ -858,6 +858,29 @@ test("a number outlasts an earlier call, though the clock is fast", async (t) =>
   assert.ok((decode(wire.submission, later).legs[0]?.number ?? 0) >= 2 ** 31);
 });
 
+for (const ways of [
+  ["plain", "prompt"],
+  ["prompt", "plain"],
+]) {
+  test(`two signatures take a bundle past a ${ways.join(" and a ")} call that were given up in two lanes`, async (t) => {
+    const { key, send, prompt, place, errors } = hoarded(t);
+    const legs = ["chain-2", "chain-3"].map((chain) => ({ ...legOf(key), chain }));
+    const earlier: Uint8Array[] = [];
+    for (const [i, way] of ways.entries()) {
+      const call = Submission.build(fake.network, { legs: legs.slice(i, i + 1) });
+      signings[way]?.(call, key);
+      earlier.push(await send(call));
+    }
+    const bundle = Submission.build(fake.network, { legs });
+    prompt(bundle);
+    assert.deepEqual(bundle.unsigned, [key.account]);
+    prompt(bundle);
+    const bytes = await send(bundle);
+    assert.notEqual(errors.get(bundle.id)?.code, "out_of_order");
+    assert.deepEqual([bytes, ...earlier].map(place), [true, false, false]);
+  });
+}
+
 test("bytes for others are not overtaken", async (t) => {
   const { sign, send, place } = hoarded(t);
   await send(sign("plain"));
