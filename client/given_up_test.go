@@ -384,3 +384,15 @@ func TestACallThatHasCommittedThroughAnotherClientHoldsUpNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestAParsedCopyOfABundleThatThisProcessSignedWithTwoKeysKeepsTheOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		bundle, err := client.Build(network, client.Draft{Legs: []client.Leg{
+			{Chain: "chain-1", Method: "call", Signer: q.key.Public()}, {Chain: "chain-2", Method: "call", Signer: bob.Public()},
+		}}, q.key, bob)
+		require.NoError(t, err)
+		earlier := q.giveUp(parsed(t, bundle.Bytes()))
+		q.requireOrder(earlier, q.giveUp(q.sign("plain", client.Draft{})))
+	})
+}

@@ -114,6 +114,13 @@ func (s *Submission) withdraw(signer PublicKey, at order.Position) {
 	}
 }
 
+// isOfThisProcess tells a leg of parsed bytes that this process has signed from one that a co-signer has.
+func isOfThisProcess(leg *spot) bool {
+	shelf := lockOffers(leg.Signer)
+	defer shelf.Unlock()
+	return shelf.Knows(leg.Signer, leg.At.Lane)
+}
+
 func isPassedOffer(leg *spot) bool {
 	shelf := lockOffers(leg.Signer)
 	defer shelf.Unlock()

@@ -86,8 +86,8 @@ func (s *Submission) describe(c *sending) {
 		default:
 			leg.Way = order.Fixed
 		}
-		cosigned := leg.Way != order.Key && own.at.Lane == 0 && !s.hasOneSigner()
-		if s.forOthers.Load() || cosigned || (leg.Way == order.Device && own.at.Lane == 0) {
+		notPlacedHere := leg.Way != order.Key && own.at.Lane == 0
+		if s.forOthers.Load() || (notPlacedHere && (leg.Way == order.Device || (!s.hasOneSigner() && !isOfThisProcess(leg)))) {
 			leg.Way = order.Unordered
 		}
 	}

@@ -238,6 +238,7 @@ func TestStormsKeepASendersOrderAndLockNobodyOut(t *testing.T) {
 			last := s.build([]string{"plain", "stored", "salted and stored", "agent", "prompt"}[s.draw(5)], []string{"chain-1", "chain-3"}, time.Minute)
 			s.call(last, false)
 			time.Sleep(time.Duration(1+s.draw(2)*80) * time.Second) // chains may forget its number meanwhile
+			require.False(t, s.isOpen(last))
 			require.NoError(t, last.calls[0].err, "a %s call is locked out", last.way)
 			require.True(t, last.calls[0].outcome.Committed(), last.way)
 			s.orderKept(len(s.kept))

@@ -110,6 +110,11 @@ func (o *Offers) Passed(key LineKey, at Position) bool {
 	return l != nil && l.sent[key.Chain] > at.Rank()
 }
 
+// Knows reports whether this process has offered or sent a position in a signer's lane.
+func (o *Offers) Knows(signer sig.PublicKey, lane uint64) bool {
+	return o.lanes[signersLane{signer, lane}] != nil
+}
+
 // Shared reports whether a lane has outstanding offers besides one.
 func (o *Offers) Shared(signer sig.PublicKey, id wire.ID, lane uint64) bool {
 	l := o.lanes[signersLane{signer, lane}]
