@@ -175,10 +175,11 @@ func (b *Book[C, Q]) End(c *Call[C, Q]) {
 	} else if last == c {
 		b.byID[c.ID] = c.twin
 	} else {
-		for ; last != nil; last = last.twin {
-			if last.twin == c {
-				last.twin = c.twin
-			}
+		for last != nil && last.twin != c {
+			last = last.twin
+		}
+		if last != nil {
+			last.twin = c.twin
 		}
 	}
 }
@@ -186,10 +187,20 @@ func (b *Book[C, Q]) End(c *Call[C, Q]) {
 // spendRepeats keeps the waiting repeats of a call that is about to be forgotten from passing for new calls. Those that the client
 // cannot sign again would be refused as never sent, though their original may have committed.
 func (b *Book[C, Q]) spendRepeats(c *Call[C, Q]) {
-	for later := b.byID[c.ID]; later != nil && later != c; later = later.twin {
-		for i := range later.Legs {
-			leg := &later.Legs[i]
-			if first := leg.original(later.twin); first != nil && first.call == c && (leg.Way == Prompt || leg.Way == Fixed) && leg.At.Lane != 0 {
+	for i := range c.Legs {
+		first := &c.Legs[i]
+		if first.Way == Unordered || first.At.Lane == 0 {
+			continue
+		}
+		// Those that joined after another sending of the same bytes repeat that one. An id may have thousands of calls, so this is one walk.
+		from := b.byID[c.ID]
+		for later := from; later != nil && later != c; later = later.twin {
+			if leg := &later.Legs[i]; !later.state.Unsent() && leg.Way != Unordered && leg.At == first.At {
+				from = later.twin
+			}
+		}
+		for later := from; later != nil && later != c; later = later.twin {
+			if leg := &later.Legs[i]; leg.At == first.At && (leg.Way == Prompt || leg.Way == Fixed) {
 				leg.spent = true
 			}
 		}
