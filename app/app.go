@@ -92,6 +92,7 @@ type program struct {
 	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder
 	scheduled   map[string]binder
+	lapse       binder          // the scheduled call that ends an errand
 	runs        map[string]bool // the packages that declare its calls, its queries or its genesis
 	reserved    []reservation
 
@@ -143,6 +144,7 @@ func New(name string, version uint32) *Application {
 	})
 	Query(a, TryQuery, "Runs a call with no effect.", a.try)
 	p.declareKeys(new(Description))
+	p.declareErrands()
 	return a
 }
 

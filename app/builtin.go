@@ -2,6 +2,7 @@ package app
 
 import (
 	"harborline.example/harborline/internal/authority"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/quirk"
 )
 
@@ -12,11 +13,13 @@ func lacksBuiltIn(q *quirk.Set, name string) bool {
 		return q.NoKeys
 	case authority.Inherit:
 		return q.NoBequests
+	case errand.Call:
+		return q.NoErrands
 	}
 	return false
 }
 
 // standsAlone reports whether a call must be its leg's only one. Hosts know such a call by the leg's first method.
 func standsAlone(q *quirk.Set, name string) bool {
-	return name == SetKeysCall || (name == authority.Inherit && !lacksBuiltIn(q, name))
+	return name == SetKeysCall || ((name == authority.Inherit || name == errand.Call) && !lacksBuiltIn(q, name))
 }

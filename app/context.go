@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/slab"
 	"harborline.example/harborline/internal/wire"
@@ -152,6 +153,10 @@ type Context struct {
 	signer    Account
 	key       Account
 	session   bool
+	trial     bool  // it is a dry run, which has no header
+	depth     uint8 // of the errand that is being carried, or 0
+	decider   ChainID
+	chains    []ChainID
 	messages  []Message
 	handled   uint64 // a bit for each message that was sent or received
 	events    []Event
@@ -256,6 +261,17 @@ func (c *Context) Send(to ChainID, data []byte) error {
 
 // SendReserved is Send for the library that called Application.ReserveMessages.
 func (c *Context) SendReserved(to ChainID, data []byte) error {
+	if c.isWord(data) {
+		return c.fail(ErrMessages.Withf("the message to chain %d would pass for an errand's: give its first field another name", to))
+	}
+	return c.send(to, data)
+}
+
+// isWord marks the message by which a home vouches for an errand. A call that could send it could act for the chain's parties, and
+// one that could receive it could take the place of an errand's leg.
+func (c *Context) isWord(data []byte) bool { return errand.IsWord(data) && !quirk.Of(c).NoErrands }
+
+func (c *Context) send(to ChainID, data []byte) error {
 	if c.discovered != nil {
 		return c.discover(to, data)
 	}
@@ -271,6 +287,8 @@ func (c *Context) Receive(from ChainID) ([]byte, error) {
 	data, ok := c.next(from, c.chain)
 	if !ok {
 		return nil, c.fail(ErrMessages.Withf("the header lists no further message from chain %d", from))
+	} else if c.isWord(data) {
+		return nil, c.fail(ErrMessages.Withf("the message from chain %d is for an errand's leg", from))
 	}
 	return c.memory.copies.Clone(data), nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
@@ -45,9 +46,11 @@ type Invocation struct {
 	Time     wire.Time
 	EVM      EVMSetting
 	Signer   Account
-	Key      Account      // that acts for the Signer, or zero for its first. The host has judged its authority
-	Session  bool         // the Key is a session's, and spends its allowance
-	Messages []Message    // all of the header's
+	Key      Account   // that acts for the Signer, or zero for its first. The host has judged its authority
+	Session  bool      // the Key is a session's, and spends its allowance
+	Messages []Message // all of the header's
+	Chains   []ChainID // of a bundle's legs, in order; nil for a transaction
+	Decider  ChainID
 	Amounts  []OpenAmount // all of the header's
 	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
 	Earlier  []Machine    // the versions that the chain has run before
@@ -114,6 +117,9 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 	bind, mode := a.callsInForce()[name], jsonMode(quirks)
 	if bind == nil && strings.HasPrefix(name, scheduledMark) {
 		bind, mode = a.scheduled[name[len(scheduledMark):]], scheduledMode(quirks, args)
+		if name == ScheduledMethod(errand.Lapse) && !quirks.NoErrands {
+			bind = a.lapse
+		}
 	}
 	d := a.decode(bind, mode, args, wire.MaxResultBytes, limit)
 	if d != nil {
@@ -199,7 +205,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 			host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept,
 			capsKeys: in.CapsKeys, inherits: in.Inherits,
 		},
-		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, ration: in.Ration,
+		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, chains: in.Chains, decider: in.Decider, ration: in.Ration,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)

@@ -33,6 +33,18 @@ func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) er
 // Once the chain's time has passed at, the call can be neither replaced nor taken back. Others may run before it, so they should
 // look at Time.
 func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
+	data, err := c.scheduledArgs(at, method, args)
+	if err != nil {
+		return c.fail(err)
+	}
+	a := Appointment{By: SchedulerOf(c.signer), Method: method, Args: data}
+	a.At, a.Asked = c.timesFor(at)
+	c.setScheduled(name, codec.Encode(&a))
+	return nil
+}
+
+// scheduledArgs returns the stored arguments of a call, if that can be scheduled.
+func (c *Context) scheduledArgs(at time.Time, method string, args any) ([]byte, *Error) {
 	data, err := c.encodeScheduled(args)
 	program := c.program
 	if c.migrating != nil && !quirk.Of(c).UncheckedSchedules {
@@ -40,25 +52,22 @@ func (c *Context) Schedule(name string, at time.Time, method string, args any) e
 	}
 	switch {
 	case err != nil:
-		return c.fail(refusal(err))
+		return nil, refusal(err)
 	case c.genesis && c.time == 0:
-		return c.fail(ErrFailed.Withf("the genesis has no time, so only a call or a migration can schedule"))
+		return nil, ErrFailed.Withf("the genesis has no time, so only a call or a migration can schedule")
 	case len(data) > MaxScheduledArgsBytes:
-		return c.fail(ErrTooLarge.Withf("a scheduled call's arguments may have %d bytes", MaxScheduledArgsBytes))
+		return nil, ErrTooLarge.Withf("a scheduled call's arguments may have %d bytes", MaxScheduledArgsBytes)
 	case at.After(c.Time().AddDate(100, 0, 0)):
-		return c.fail(ErrBadArguments.Withf("a call can be scheduled at most 100 years ahead"))
+		return nil, ErrBadArguments.Withf("a call can be scheduled at most 100 years ahead")
 	case len(method) > wire.MaxNameBytes || (program != nil && program.scheduled[method] == nil):
-		return c.fail(ErrUnknownMethod.Withf("app.Scheduled has declared no call %+.20q", method))
+		return nil, ErrUnknownMethod.Withf("app.Scheduled has declared no call %+.20q", method)
 	}
 	if program != nil {
 		if d := program.under[c.rules-1].decodeCall(ScheduledMethod(method), data, MaxDecodedBytes); d.err != nil {
-			return c.fail(d.err)
+			return nil, d.err
 		}
 	}
-	a := Appointment{By: SchedulerOf(c.signer), Method: method, Args: data}
-	a.At, a.Asked = c.timesFor(at)
-	c.setScheduled(name, codec.Encode(&a))
-	return nil
+	return data, nil
 }
 
 // timesFor returns an Appointment's At and Asked.
@@ -84,9 +93,13 @@ func (c *Context) setScheduled(name string, value []byte) {
 	if old := c.host.Get(key); old != nil && DecodeAppointment(old).At < wire.TimeOf(c.Time()) {
 		c.setScheduled(key+string(old), bytes.Clone(old))
 	}
+	c.setAppointment(key, len(name), value)
+}
+
+func (c *Context) setAppointment(key string, nameBytes int, value []byte) {
 	if c.bounded && !c.memory.reach.add(key) {
 		c.stop(errManyStateKeys)
 	}
-	c.burn(FuelPerSchedule + len(name) + FuelPerByteSaved*len(value))
+	c.burn(FuelPerSchedule + nameBytes + FuelPerByteSaved*len(value))
 	c.host.Set(key, value)
 }

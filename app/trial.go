@@ -96,6 +96,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 		Chain: view.chain, Time: view.time, EVM: view.evm, Earlier: view.earlier, CapsKeys: view.capsKeys,
 		Signer: account, Key: t.Signer, Session: role == authority.Session,
 	}, MaxFuel)
+	ctx.trial = true
 	for _, m := range t.Messages {
 		if !t.Discover || m.From != view.chain {
 			ctx.messages = append(ctx.messages, Message(m))
@@ -188,6 +189,8 @@ func (h *holdRecorder) note(key string) {
 	table, _, _ := strings.Cut(key, "/")
 	if table = clip(table, wire.MaxNameBytes); IsAppointmentKey(key) {
 		table = "the schedule"
+	} else if strings.HasPrefix(key, errandPrefix) {
+		table = "the errands"
 	}
 	if !IsConstant(key) && !authority.IsKey(key) && len(h.tables) < maxTrialHolds && !slices.Contains(h.tables, table) {
 		h.tables = append(h.tables, table)

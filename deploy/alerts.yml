@@ -159,6 +159,13 @@ groups:
           summary: "The admins have appointed another owner for the chain of {{ $labels.instance }}."
           runbook: docs/runbooks.md#ownerappointed
 
+      - alert: ErrandsLapse
+        expr: increase(harborline_executor_lapsed_errands_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Errands of the chain of {{ $labels.instance }} have lapsed."
+          runbook: docs/runbooks.md#errandslapse
+
       - alert: StateNearLimit
         expr: harborline_executor_state_bytes >= 0.8 * (harborline_executor_state_limit_bytes > 0)
         for: 1m

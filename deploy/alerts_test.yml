@@ -114,6 +114,12 @@ tests:
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="DataDamaged",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'harborline_executor_lapsed_errands_total{instance="executor:payments:0"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="ErrandsLapse"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="ErrandsLapse",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'harborline_executor_state_bytes{instance="executor:payments:0"}', values: 700x20 1100x20}
       - {series: 'harborline_executor_state_limit_bytes{instance="executor:payments:0"}', values: 1000x41}
     promql_expr_test:

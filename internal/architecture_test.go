@@ -27,7 +27,7 @@ var layers = [][]string{
 		"internal/pinned", "internal/release",
 		"internal/display", "internal/system",
 	},
-	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority"},
+	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority", "internal/errand"},
 	{"internal/node", "internal/quirk", "internal/speculate", "app"},
 	{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
@@ -40,7 +40,7 @@ var layers = [][]string{
 	{
 		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host", "internal/cohost",
 		"internal/agent", "internal/archive", "internal/audit", "internal/indexer", "internal/sim", "internal/sequencer/pool/pooltest",
-		"internal/stall",
+		"internal/stall", "internal/courier",
 	},
 	{
 		"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor",

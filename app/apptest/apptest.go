@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/authority"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/pass"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -47,6 +48,7 @@ type Network struct {
 	reports []wire.Report // for the next slot
 	uses    []keyUse
 	meter   pass.Meter
+	errands []*errand.Placed // that are open
 }
 
 // Chain is one chain of a Network.

@@ -224,5 +224,6 @@ func (c *Chain) step(in resolve.Input) *resolve.Output {
 	if outs[0].Report != nil {
 		c.net.reports = append(c.net.reports, *outs[0].Report)
 	}
+	c.followErrands(outs[0])
 	return outs[0]
 }

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/resolve"
 )
 
 // Advance moves the time that later calls, queries and dry runs see. Nothing else moves it. It then makes the scheduled calls that are
-// due, all at the new time, and returns their outcomes in order.
+// due, all at the new time, and returns their outcomes in order. Errands that have reached their end lapse, and their Lapsed are among those calls.
 func (n *Network) Advance(d time.Duration) (outcomes []*Outcome) {
 	n.t.Helper()
 	n.now = n.now.Add(d)
@@ -39,7 +40,10 @@ func (c *Chain) hasDueCall() bool {
 }
 
 func (c *Chain) scheduledOutcomes(out *resolve.Output) (outcomes []*Outcome) {
-	for _, final := range out.Outcomes {
+	for i, final := range out.Outcomes {
+		if out.Calls[i].Method == errand.Lapse {
+			continue
+		}
 		o := &Outcome{Err: errorOf(final.Reason), Legs: []LegOutcome{{Events: final.Events}}, t: c.net.t}
 		if o.Err != nil {
 			o.Culprit, o.Panic = c, out.Panic

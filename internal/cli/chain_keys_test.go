@@ -43,7 +43,16 @@ func (f *founder) registration(chain, flags string) string {
 	return fmt.Sprintf("chain register %s --executor 127.0.0.1:%d %s%s", chain, localnettest.Ports(f.T), flags, f.source)
 }
 
-func (f *founder) start(chain string) {
+func (f *founder) start(chain string) { f.startWith(chain, "") }
+
+// startWith takes the chain's program, or nothing for the bundled one.
+func (f *founder) startWith(chain, program string) {
+	executor := f.executorOf(chain)
+	executor.Program = program
+	localnettest.Start(f, &localnet.Net{Nodes: []*localnet.Node{executor}})
+}
+
+func (f *founder) executorOf(chain string) *localnet.Node {
 	folders, err := filepath.Glob(filepath.Join(layout.ChainDir(LocalDir, chain), "executor-*"))
 	require.NoError(f, err)
 	executor := &localnet.Node{Name: chain}
@@ -51,7 +60,7 @@ func (f *founder) start(chain string) {
 	require.NoError(f, err)
 	executor.Settings, err = layout.ReadSettings(executor.Dir)
 	require.NoError(f, err)
-	localnettest.Start(f, &localnet.Net{Nodes: []*localnet.Node{executor}})
+	return executor
 }
 
 // keysOn lists an account's keys on a running chain, by name.

@@ -35,11 +35,19 @@ func chainRunCommand() *cobra.Command {
 		Short: "Build a chain, register it if it is new, and run its executors until Ctrl-C",
 		Long: "Build a chain, register it if it is new, and run those of its executors whose folders are here until " +
 			"Ctrl-C.\nIt shows where the application panics or loops, starts an executor again that crashes, and " +
-			"follows replacements.\nThe settings apply to a new chain only.",
+			"follows replacements.\nIt also carries the chain's errands. The settings apply to a new chain only.",
 		Example: "  harborline chain run tickets\n  harborline chain run pool --module examples/pool --contended\n" +
 			"  harborline chain run shop-2 --module shop --shared shops",
 		Args: cobra.ExactArgs(1),
-	}, func(in *Invocation, args []string) error { return r.run(in, args[0], nil) })
+	}, func(in *Invocation, args []string) error {
+		return r.run(in, args[0], func(ctx context.Context, c *crew) error {
+			if err := c.greet(); err != nil || in.runsEVM(args[0]) {
+				return err
+			}
+			in.courierOf(in.client, args[0]).Run(ctx)
+			return nil
+		})
+	})
 	r.addKeyFlag(cmd)
 	r.addFirstFlags(cmd)
 	r.source.addFlags(cmd)
@@ -47,8 +55,8 @@ func chainRunCommand() *cobra.Command {
 	return cmd
 }
 
-// run registers a chain if it is new, and runs its executors. guest, if not nil, begins once they are ready, and its end is theirs.
-func (r *registration) run(in *Invocation, name string, guest func(context.Context) error) error {
+// run registers a chain if it is new, and runs its executors. guest begins once they are ready, and its failure is their end.
+func (r *registration) run(in *Invocation, name string, guest func(context.Context, *crew) error) error {
 	n := in.client.Network()
 	if err := checkChainName(name); err != nil {
 		return err
@@ -81,7 +89,7 @@ type crew struct {
 	chain   wire.ChainID
 	program string
 	nodes   map[sig.PublicKey]*localnet.Node
-	guest   func(context.Context) error
+	guest   func(context.Context, *crew) error
 	open    func() error // comes once they are ready
 	ready   bool         // they all have been
 }
@@ -104,10 +112,8 @@ func (c *crew) run(debug *debugger) error {
 		return c.tend(ctx, debug, func() error {
 			if err := c.open(); err != nil {
 				return err
-			} else if c.guest == nil {
-				return c.greet()
 			}
-			group.Go(func() error { return c.guest(ctx) })
+			group.Go(func() error { return c.guest(ctx, c) })
 			return nil
 		})
 	})

@@ -103,6 +103,6 @@ func (s *Service) UpCommand(cmd *cobra.Command) *cobra.Command {
 			return err
 		}
 		name := s.nameIn(args)
-		return in.explain(r.run(in, name, func(ctx context.Context) error { return s.serve(ctx, in, name, &r.source) }))
+		return in.explain(r.run(in, name, func(ctx context.Context, _ *crew) error { return s.serve(ctx, in, name, &r.source) }))
 	})
 }

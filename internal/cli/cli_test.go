@@ -20,6 +20,9 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	if filepath.Base(os.Args[0]) == payrollProgram {
+		executor.Main(newPayroll())
+	}
 	if len(os.Args) > 1 && (os.Args[1] == "versions" || os.Args[1] == "check") { // as the program of a chain that a test registers
 		executor.Main(payments.New())
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,7 +77,14 @@ func upCommand() *cobra.Command {
 		if underGoRun() {
 			go whenOrphaned(ctx, stop)
 		}
-		return net.Run(ctx, in.cmd.ErrOrStderr(), func() { in.greet(net) })
+		var couriers sync.WaitGroup
+		err = net.Run(ctx, in.cmd.ErrOrStderr(), func() {
+			in.greet(net)
+			couriers.Go(func() { in.carryLocalErrands(ctx) })
+		})
+		stop()
+		couriers.Wait()
+		return err
 	})
 	cmd.Flags().StringVar(&port, "port", "",
 		fmt.Sprintf("the first port of a new network (default $%s, or %d)", envPort, layout.DefaultFirstPort))

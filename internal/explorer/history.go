@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
 )
@@ -33,6 +34,7 @@ type history struct {
 type historyRow struct {
 	mark       mark
 	refused    abortedBundle // zero unless the log may have a better reason than the outcome
+	idleLapse  bool
 	ID         wire.ID       `json:"id"`
 	Chain      string        `json:"chain"`
 	Slot       wire.Slot     `json:"slot"`
@@ -129,9 +131,13 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 		}
 		shown.Older = before.next(end, answered, silent).String()
 	}
+	shown.Rows, shown.Further = slices.DeleteFunc(shown.Rows, isIdleLapse), slices.DeleteFunc(shown.Further, isIdleLapse)
 	e.explainAborts(ctx, shown.Rows)
 	return shown
 }
+
+// isIdleLapse marks the call that a chain makes at the end of an errand which has committed. It does nothing.
+func isIdleLapse(row historyRow) bool { return row.idleLapse }
 
 // inRange reports whether a chain's page lies where it was asked for. One that claims later slots, or ends where it
 // began, would keep the pages of all chains from moving on.
@@ -154,6 +160,7 @@ func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire
 	row := historyRow{
 		mark: mark{l.Position, chain}, ID: l.Outcome.ID, Chain: e.chainName(chain), Slot: l.Slot,
 		Millis: l.Time.Std().UnixMilli(), Signer: l.Signer, Method: l.Method,
+		idleLapse: l.Method == errand.Lapse && l.Outcome.Place.Batch == wire.ScheduledBatch && len(l.Outcome.Events) == 0,
 	}
 	if reason := l.Outcome.Reason; reason.Cause != wire.Committed {
 		culprit := cmp.Or(l.Outcome.Culprit, chain)

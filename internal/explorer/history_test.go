@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/wire"
@@ -166,4 +167,25 @@ func TestARowHasEachLegsRefusal(t *testing.T) {
 		refusalsOn("chain-1")
 		require.Equal(t, asked, source.questions.Load())
 	}
+}
+
+// lapses has an errand's lapse, the call at the end of one that has committed, and a user's call of that name.
+type lapses struct{ Source }
+
+func (lapses) Listing(_ context.Context, _ wire.ChainID, wanted wire.Selection) (*gateway.ListingReply, error) {
+	reply, scheduled := new(gateway.ListingReply), wire.Place{Slot: 1, Batch: wire.ScheduledBatch}
+	reply.Listing.Statement.AskListing = wire.AskListing{Selection: wanted, Newest: 9}
+	for i, o := range []wire.Outcome{{Place: scheduled, Events: []wire.Event{{Name: errand.EventLapsed}}}, {Place: scheduled}, {}} {
+		listed := wire.Listed{Position: wire.Position{Slot: wire.Slot(9 - i)}, Outcome: o}
+		listed.Method = errand.Lapse
+		reply.Data = codec.Append(reply.Data, &listed)
+	}
+	return reply, nil
+}
+
+func TestALapseThatDidNothingIsHidden(t *testing.T) {
+	e := &explorer{network: network, source: lapses{}}
+	rows := e.outcomes(t.Context(), sig.PublicKey{}, []chainVersion{{name: "chain-1"}}, bookmark{}).Rows
+	require.Len(t, rows, 2)
+	require.Equal(t, []wire.Slot{9, 7}, []wire.Slot{rows[0].Slot, rows[1].Slot})
 }

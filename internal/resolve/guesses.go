@@ -79,6 +79,9 @@ func (c *Chain) entryToGuess(e *Entry) speculate.Call {
 		return speculate.Call{}
 	}
 	it := item{signer: e.Leg.Signer, messages: e.Header.Messages, amounts: amountsOf(&e.Header)}
+	if len(e.Header.Legs) > 1 {
+		it.chains, it.decider = e.Header.Chains(), e.Header.Decider
+	}
 	return c.callToGuess(c.invocation(&it, c.setting(), tentativeState), e.Call, &e.Leg)
 }
 

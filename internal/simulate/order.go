@@ -50,7 +50,7 @@ type senders struct {
 }
 
 func (t *twin) rank(id wire.ID, place wire.Place) {
-	if at := (firstCopy{id, place}); t.senders.ranks[at].submission == nil && t.traffic.byID[id] != nil {
+	if at := (firstCopy{id, place}); t.senders.ranks[at].submission == nil && t.traffic.byID[id] != nil && t.carried[id] == nil {
 		t.senders.ranks[at] = ranked{
 			submission: t.traffic.byID[id], rank: len(t.senders.ranks), inOrder: t.state.Registry().Rules().Since3(),
 		}

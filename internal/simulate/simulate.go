@@ -39,6 +39,8 @@ const (
 	keysAuthority      = "keys_authority"       // a key acts for an account just while the chain lists it
 	accountReturns     = "account_returns"      // to its recovery key, whatever a thief does
 	scheduledOnce      = "scheduled_once"       // a scheduled call commits at most once, not early, and not after it was replaced
+	errandOnce         = "errand_once"          // an errand commits once or lapses once
+	errandWhole        = "errand_whole"         // a party acts just in its errand's own bundle, on all its chains
 	onlyFinal          = "only_final"           // what an executor tells or stores, but for reports and provisional answers
 	dropsAbortNothing  = "drops_abort_nothing"  // dropped blocks alone make no report miss the log
 	onlyAHint          = "only_a_hint"          // nor does an executor take itself to be behind for them
@@ -114,7 +116,8 @@ type run struct {
 	processes     map[sig.PublicKey]*process // of those
 	everSuspended map[wire.ChainID]bool
 	traffic       *source
-	reads         []*read // that a client believed
+	carried       map[wire.ID]*wire.Submission // that place or carry errands; nil in a run without any
+	reads         []*read                      // that a client believed
 	client        *believer
 	logReader     *logReader
 
@@ -171,6 +174,7 @@ func (r *run) play() {
 	r.addNodes()
 	r.scheduleTraffic()
 	r.scheduleRobbery()
+	r.scheduleErrands()
 	r.scheduleFaults()
 	r.supervise()
 	r.auditCheckpoints()
@@ -191,7 +195,8 @@ func (r *run) play() {
 }
 
 func (r *run) recovers() bool {
-	return r.await(r.unreadyNode) && r.await(r.lostAccount) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm)
+	return r.await(r.unreadyNode) && r.await(r.lostAccount) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm) &&
+		r.await(r.endlessErrand)
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.

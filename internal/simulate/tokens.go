@@ -91,6 +91,7 @@ func newTokens(version uint32) *app.Application {
 			ctx.Emit("done", len(steps))
 			return seen, counters.Add(ctx, calls, 1)
 		})
+	declareErrands(a)
 	app.Scheduled(a, callRing, "Emits its arguments.", ringAlarm)
 	app.Query(a, queryState, "Returns everything.", func(view *app.View, _ app.None) (s state, _ error) {
 		for key := range s.Counters {

@@ -124,6 +124,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 		l.twin(chain).follow(entry, proposal.Evidence.Bases)
 		l.twin(chain).checkEarly()
 	}
+	l.checkErrands()
 }
 
 // inputOf rebuilds a chain's part of the newest slot from the shards.
@@ -192,7 +193,7 @@ func (l *finalLog) twin(chain wire.ChainID) *twin {
 		l.twins[chain] = &twin{
 			finalLog: l, chain: chain, origin: origin, replica: start, roots: []wire.SlotRoot{start.Last.SlotRoot},
 			records: map[wire.Slot]*history.Record{}, reports: map[wire.Slot]*wire.Report{}, places: map[wire.ID][]wire.Place{},
-			bases: make([]wire.Basis, 1), migrating: map[wire.Slot]bool{},
+			bases: make([]wire.Basis, 1), migrating: map[wire.Slot]bool{}, errands: map[uint32]*errandFate{}, tokens: map[sig.Hash]uint32{},
 			senders: senders{ranks: map[firstCopy]ranked{}, commits: map[sig.PublicKey][]ranked{}},
 		}
 	}
@@ -218,6 +219,8 @@ type twin struct {
 	keyChanges []keyChange
 	robbery    robbery
 	alarms     []owedAlarm
+	errands    map[uint32]*errandFate // by token
+	tokens     map[sig.Hash]uint32    // of those that the chain has placed, by id
 
 	migrating     map[wire.Slot]bool // after the slot, in a migration that keeps no values for queries
 	earlyOutcomes []wire.Attestation // signed ahead, of slots that are not final yet
@@ -263,6 +266,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	t.checkAuthority(out)
 	t.checkRescue(out)
 	t.checkAlarms(out)
+	t.noteErrands(out)
 	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}

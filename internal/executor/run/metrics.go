@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/metric"
 	"harborline.example/harborline/internal/node"
@@ -17,6 +18,7 @@ import (
 type metrics struct {
 	slot, openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids prometheus.Gauge
 	outcomes, runs, rollbacks, conflicts, panics                            prometheus.Counter
+	lapsedErrands                                                           prometheus.Counter
 	asideSeconds                                                            prometheus.Counter
 	refusals                                                                *prometheus.CounterVec
 
@@ -49,6 +51,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		rollbacks:        family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
 		conflicts:        family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
 		panics:           family.Counter("panics", "Slots in which the application panicked."),
+		lapsedErrands:    family.Counter("lapsed_errands", "Errands of the chain that reached their end without a commit."),
 		asideSeconds:     family.Counter("large_slot_seconds", "Time in which large slots ran. A chain is full when that is all its time."),
 		onDisk:           family.Gauge("state_on_disk", "1 if the state has outgrown its memory, and lies in pages on the disk."),
 		pageReads:        family.Counter("page_reads", "Reads of those pages."),
@@ -64,6 +67,11 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 func (m *metrics) count(cfg node.Config, out *resolve.Output) {
 	m.outcomeCount += uint64(len(out.Outcomes))
 	m.outcomes.Add(float64(len(out.Outcomes)))
+	for i := range out.Outcomes {
+		if o := &out.Outcomes[i]; o.Place.Batch == wire.ScheduledBatch && len(o.Events) > 0 && o.Events[0].Name == errand.EventLapsed {
+			m.lapsedErrands.Inc()
+		}
+	}
 	if out.Panic == "" {
 		return
 	}

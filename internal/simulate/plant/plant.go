@@ -41,6 +41,9 @@ var zonesFile []byte
 //go:embed order.toml
 var orderFile []byte
 
+//go:embed errands.toml
+var errandsFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -75,12 +78,13 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order, zones struct {
+	var file, ahead, losses, eras, order, zones, errands struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
 		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
-		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones))
+		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones),
+		tomlfile.Decode("errands.toml", errandsFile, &errands))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -96,7 +100,10 @@ func Bugs() ([]Bug, error) {
 	for i := range zones.Bugs {
 		zones.Bugs[i].WhyNoWorkload, zones.Bugs[i].firstSeed = "no workload has liars, or a blackout without a zone", simulate.FirstThreeZones
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs), err
+	for i := range errands.Bugs {
+		errands.Bugs[i].WhyNoWorkload, errands.Bugs[i].firstSeed = "no workload has errands", simulate.FirstErrands
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs), err
 }
 
 // Edits lists all that the bug changes.

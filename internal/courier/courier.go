@@ -1,0 +1,253 @@
+// Package courier carries the errands of one chain, their home.
+//
+// Nobody trusts a courier, so nothing here guards a promise: the chains see to it that an errand commits at most once, and whole. A
+// courier keeps nothing on disk. It finds the open errands in the home's history, and then follows the chain.
+package courier
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/errand"
+	"harborline.example/harborline/internal/sig"
+)
+
+const (
+	// The pause after a failed attempt doubles from the first to the longest.
+	firstPause, longestPause = 20 * time.Millisecond, 2 * time.Second
+	// attemptsAtOnce bounds the attempts for each list of chains, so that a chain which is down delays no errand without it.
+	attemptsAtOnce = 512
+	// StandbyWait is the Wait of a courier that is to carry only what another has missed.
+	StandbyWait = 250 * time.Millisecond
+)
+
+// Signer signs the legs.
+type Signer struct {
+	Account client.PublicKey
+	Sign    func(client.Hash) (client.Signature, error)
+}
+
+// Courier carries one chain's errands.
+type Courier struct {
+	Client *client.Client
+	Home   string
+	// Signer is needed only where a chain wants a pass. Without it each attempt has a new key, so that no errand waits in another's line.
+	Signer *Signer
+	Passes []client.Pass
+	// Wait is how long an errand is left to other couriers.
+	Wait time.Duration
+	// Tell hears of each errand that lapses, and of a failure to follow the home. Calls to it do not overlap.
+	Tell func(text string)
+
+	mu     sync.Mutex
+	tasks  map[sig.Hash]*task
+	routes map[string]*route
+}
+
+// task is the effort to carry one errand.
+type task struct {
+	stop    context.CancelFunc
+	failure error // of its last attempt
+}
+
+// route has a place for each attempt on one list of chains.
+type route struct {
+	places chan struct{}
+	tasks  int
+}
+
+// Run carries errands until the context ends. After any failure, such as a recovery that has lost slots, it begins anew.
+func (c *Courier) Run(ctx context.Context) {
+	for told := ""; ctx.Err() == nil; sleep(ctx, longestPause) {
+		c.tasks, c.routes = map[sig.Hash]*task{}, map[string]*route{}
+		if err := c.follow(ctx); ctx.Err() == nil && err != nil && err.Error() != told {
+			told = err.Error()
+			c.Tell(fmt.Sprintf("The courier cannot follow %s, and keeps trying: %s", c.Home, told))
+		}
+	}
+}
+
+// follow takes its cursor before it reads the history, so the two overlap and miss nothing.
+func (c *Courier) follow(ctx context.Context) error {
+	cursor, err := c.Client.CursorSince(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for e, err := range Open(ctx, c.Client, c.Home) {
+			if err != nil {
+				return err
+			}
+			c.take(ctx, group, errand.News{Event: errand.EventPlaced, ID: e.ID, Placed: e})
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for span, err := range c.Client.FollowMatching(ctx, c.Home, cursor, client.Filter{Account: errand.Board}) {
+			if err != nil {
+				return err
+			}
+			home, _ := c.Client.Network().ChainNamed(c.Home)
+			for i := range span.Outcomes {
+				for _, news := range errand.Read(home, span.Outcomes[i].Events) {
+					c.take(ctx, group, news)
+				}
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// take ends any task for the errand, and starts one if it has been placed.
+func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.News) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t := c.tasks[news.ID]; t != nil {
+		t.stop()
+		delete(c.tasks, news.ID)
+		if news.Event == errand.EventLapsed && t.failure != nil {
+			c.Tell(fmt.Sprintf("The errand %s has lapsed. Its last attempt: %v", news.ID, t.failure))
+		} else if news.Event == errand.EventLapsed {
+			c.Tell(fmt.Sprintf("The errand %s has lapsed before an attempt has ended.", news.ID))
+		}
+	}
+	if news.Placed == nil {
+		return
+	}
+	ctx, stop := context.WithCancel(ctx)
+	t, chains := &task{stop: stop}, fmt.Sprint(slices.Sorted(slices.Values(news.Placed.Chains())))
+	if c.tasks[news.ID] = t; c.routes[chains] == nil {
+		c.routes[chains] = &route{places: make(chan struct{}, attemptsAtOnce)}
+	}
+	r := c.routes[chains]
+	r.tasks++
+	group.Go(func() error {
+		defer stop()
+		c.carry(ctx, t, news.Placed, r)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if r.tasks--; r.tasks == 0 {
+			delete(c.routes, chains)
+		}
+		if c.tasks[news.ID] == t {
+			delete(c.tasks, news.ID)
+		}
+		return nil
+	})
+}
+
+// carry tries until the errand is over. One that is past its end is kept for a while, so that its lapse can be told with the reason.
+func (c *Courier) carry(ctx context.Context, t *task, e *errand.Placed, r *route) {
+	sleep(ctx, c.Wait)
+	for pause := firstPause; client.Now(c.Client.Network()).Before(e.Until.Std()); pause = min(2*pause, longestPause) {
+		select {
+		case <-ctx.Done():
+			return
+		case r.places <- struct{}{}:
+		}
+		over, err := c.attempt(ctx, e)
+		if <-r.places; over && client.Now(c.Client.Network()).Before(e.Until.Std()) {
+			return
+		} else if !over && ctx.Err() == nil {
+			c.mu.Lock()
+			t.failure = err
+			c.mu.Unlock()
+		}
+		sleep(ctx, pause)
+	}
+	sleep(ctx, longestPause)
+}
+
+// attempt submits the errand if its dry run succeeds. It returns an error unless the errand is over.
+func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, _ error) {
+	signer := c.Signer
+	if signer == nil {
+		key := sig.GenerateKey()
+		signer = &Signer{key.Public(), func(digest client.Hash) (client.Signature, error) { return key.Sign(digest), nil }}
+	}
+	s, run, err := Prepare(ctx, c.Client, e, signer.Account, c.Passes)
+	if run != nil && run.Legs[slices.Index(e.Chains(), e.Home)].Code == app.ErrNoErrand.Code { // only the home is believed about that
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := s.SignAt(client.Position{}, signer.Account, signer.Sign); err != nil { // errands have no order
+		return false, err
+	}
+	outcome, err := c.Client.Submit(ctx, s)
+	if err == nil && !outcome.Committed() {
+		err = fmt.Errorf("%s aborted it: %v", outcome.Culprit, outcome.Reason)
+	}
+	return err == nil, err
+}
+
+// Prepare makes an errand's bundle by a dry run, as Client.Prepare does. It is not signed.
+func Prepare(
+	ctx context.Context, c *client.Client, e *errand.Placed, signer client.PublicKey, passes []client.Pass,
+) (*client.Submission, *client.DryRun, error) {
+	last := slices.Max(e.Chains())
+	if !c.Network().HasChain(last) {
+		if _, err := c.Refresh(ctx); err != nil {
+			return nil, nil, err
+		} else if !c.Network().HasChain(last) {
+			return nil, nil, fmt.Errorf("it has a leg on chain %d, which the network lacks", last)
+		}
+	}
+	n, d := c.Network(), client.Draft{Decider: client.NoDecider, Passes: passes}
+	for _, id := range e.Chains() {
+		if d.Legs = append(d.Legs, client.Leg{Chain: n.Chain(id).Name, Method: errand.Call, Args: e.Bytes, Signer: signer}); id == e.Decider {
+			d.Decider = n.Chain(id).Name
+		}
+	}
+	for _, a := range e.Amounts {
+		d.Amounts = append(d.Amounts, client.Amount{Name: a.Name, Setter: n.Chain(a.Setter).Name, Min: a.Min, Max: a.Max})
+	}
+	return c.Prepare(ctx, d)
+}
+
+// Open yields a home's errands that have neither committed nor passed their end, newest first.
+func Open(ctx context.Context, c *client.Client, home string) iter.Seq2[*errand.Placed, error] {
+	return func(yield func(*errand.Placed, error) bool) {
+		const perPage = 100
+		now, seen := client.Now(c.Network()), map[sig.Hash]bool{}
+		for options := (client.HistoryOptions{Account: errand.Board, Limit: perPage}); ; {
+			page, err := c.History(ctx, home, options)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			id, _ := c.Network().ChainNamed(home)
+			for i := range page.Outcomes {
+				if now.Sub(page.Outcomes[i].Time) > errand.MaxLife {
+					return
+				}
+				for _, news := range slices.Backward(errand.Read(id, page.Outcomes[i].Events)) {
+					open := !seen[news.ID] && news.Placed != nil && now.Before(news.Placed.Until.Std())
+					if seen[news.ID] = true; open && !yield(news.Placed, nil) {
+						return
+					}
+				}
+			}
+			if options.Cursor = page.Next; !page.More {
+				return
+			}
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

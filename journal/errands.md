@@ -1,0 +1,52 @@
+# Errands: programs as parties
+
+**Problem.** Only a person's key could start a bundle. A lending market over four chains needed a funded keeper for its liquidations, and a program could not pay out on another chain.
+
+**Decision.** A call records the bundle that it wants, and anybody may submit it. The home's yes is the proof that the errand is real, so ordering and resolution gain no rule and no signed byte.
+They only tell a run its bundle's chains and deciding leg. [The manual](../docs/app.md#errands) has the rules.
+
+An earlier study weighed these, and built a spike of the winner:
+
+| design | why it lost |
+|---|---|
+| an outbox with proofs | every chain would verify other chains' signatures, and delivery would not be atomic with the sender's books |
+| bundles inside reports | they would pass by storage's certificates, quotas and passes |
+| ordered stages | each stage but the last would hold a hot key for a further round |
+
+That spike measured a median of about twice a signed bundle's. It also found that half an errand commits if an ordinary call can receive the home's message.
+
+## What building it changed
+
+| choice | why |
+|---|---|
+| `SendReserved` refuses the home's message too | the spike guarded only `Send`, and any application can call the other |
+| the counter's key is too long for an application, and the lapse's name is the hash of nothing known | a call that lets users choose keys or names could otherwise revive an errand, or take its lapse back |
+| `_lapse` writes the author's appointment without looking at it | a version that had dropped that call would fail the lapse, and the errand would have no end |
+| a flag marks a dry run | the spike took a run without chains for one, and a transaction has none either. The home's leg could then be sent alone |
+| the errand's JSON is the leg's arguments | people and tools can read it. Only the events have it in parts, since one event has 1 KiB |
+| the home's events name one fixed account | a filter by events is unproven, or else takes the whole chain. An account's history is proven and indexed, and also gives a restarted courier its list |
+| a new key for each attempt | the legs of one signer wait in one line |
+| attempts are bounded for each list of chains | with one bound, the errands of a dead chain would take all places |
+| the courier of `up` is a standby, and watches the local folder | `chain run` has one too, and a network without authors' chains gets no further request |
+
+These were settled by argument, and the alternatives were not built.
+
+## Checks
+
+The simulator's couriers race, come late, and tell eight kinds of lie. Each planted bug was caught within 30 seeds: any shape, a counter that is not taken, a forged message and a swallowed one.
+Errands were first drawn also in the seeds that only drop blocks. Those allow no conflict, which racing couriers cause, so they are left out.
+
+One run had a local network, a courier and the load on four cores of a machine that was far overloaded. Each errand had two legs, and each rate ran for 6 s. Only the ratios mean much.
+
+| errands a second | committed | median, from sending the placing call | a signed bundle with its dry run | ratio |
+|---|---|---|---|---|
+| 10 | 60 of 60 | 61 ms | 29 ms | 2.1 |
+| 200 | 1,200 of 1,200 | 143 ms | 64 ms | 2.2 |
+| 1,000 | 6,000 of 6,000 | 769 ms | 149 ms | 5.2 |
+
+## Left for later
+
+EVM chains refuse errands. A built-in call that sends a query's answer as a message was not built. It would put queries into roots, and today an author may change a query within a version, or let it depend on a map's order.
+Any stranger could then make such a chain's executors differ. So a query would have to be declared fit for it.
+
+If a chain ever runs older rules than its neighbours, it must still refuse to receive the home's message, or half an errand could commit.
