@@ -201,11 +201,17 @@ export class Book<C, Q> {
    * sign again would be refused as never sent, though their original may have committed.
    */
   #spendRepeats(call: Call<C, Q>): void {
-    for (let later = this.#byId.get(call.id); later && later !== call; later = later.twin) {
-      for (const leg of later.legs) {
-        const cannotMove = leg.way === "prompt" || leg.way === "fixed";
-        if (cannotMove && leg.at.lane && leg.original(later.twin)?.call === call) leg.isSpent = true;
+    for (const first of call.legs) {
+      if (first.way === "unordered" || !first.at.lane) continue;
+      // Those that joined after another sending of the same bytes repeat that one. An id may have thousands of calls, so this is one walk.
+      let repeats: Leg<C, Q>[] = [];
+      for (let later = this.#byId.get(call.id); later && later !== call; later = later.twin) {
+        const leg = first.twinIn(later);
+        if (!leg) continue;
+        if (!later.isUnsent) repeats = [];
+        repeats.push(leg);
       }
+      for (const leg of repeats) leg.isSpent ||= leg.way === "prompt" || leg.way === "fixed";
     }
   }
 

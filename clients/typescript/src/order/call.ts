@@ -127,12 +127,15 @@ export class Leg<C, Q> implements Part {
   /** Returns the leg of an earlier sending that this one only repeats, from a call and its twins. */
   original(twins: Call<C, Q> | undefined): Leg<C, Q> | undefined {
     for (let twin = twins; twin; twin = twin.twin) {
-      const leg = twin.legs.find(
-        ({ name, way, at }) => name === this.name && way !== "unordered" && isSame(at, this.at),
-      );
+      const leg = this.twinIn(twin);
       if (leg && !twin.isUnsent) return leg;
     }
     return undefined;
+  }
+
+  /** The ordered leg that another call of the same id has in this line and at this position. */
+  twinIn({ legs }: Call<C, Q>): Leg<C, Q> | undefined {
+    return legs.find(({ name, way, at }) => name === this.name && way !== "unordered" && isSame(at, this.at));
   }
 }
 
