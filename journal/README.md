@@ -104,6 +104,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [One paced stream to each gateway](client-stream.md)
 - [When the client leaves a gateway](client-failover.md) (partly replaced by [one way to try again](spares.md))
 - [One kind of spare, and gateways that stutter](spares.md)
+- [A sender's order as one state machine](order-as-one-state-machine.md), and [in TypeScript](order-in-typescript.md)
 - [Reaching a gateway from ordinary places](reaching-a-gateway.md)
 - [Observers](observers.md)
 - [Judging statements by current keys](current-keys.md)
@@ -122,6 +123,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Keeping a table's layout fixed](table-layouts.md)
 - [Migrating a chain's state](migrations.md)
 - [Accounts apart from their keys](accounts.md)
+- [New chains are closed until they have their keys](closed-chains.md)
 - [Assets](assets.md)
 - [Scheduled calls](scheduled-calls.md)
 - [The order book in keys and values](order-book.md)

@@ -77,7 +77,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
 - [A command ran after a later one that was started beside it](commands-at-once.md)
-- [A call that had committed through another client still stopped its signer (partly open)](commit-through-another-client.md)
+- [A call that had committed through another client still stopped its signer](commit-through-another-client.md)
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
 - [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
 - [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
@@ -233,7 +233,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The history of the zero account listed everyone's](history-of-the-zero-account.md)
 - [A holder went back to a key of its old forecast, over a later call](holder-returns-to-its-forecast.md)
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
-- [An honest decline stops a signer on healthy chains (open)](honest-decline-stops-a-signer.md)
+- [An honest decline stopped a signer on healthy chains](honest-decline-stops-a-signer.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
@@ -486,6 +486,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The guard against a second log was skipped after a change of key](second-log-after-a-handover.md)
 - [Sequencers without their disks began a second log](second-log.md)
 - [A good gateway that was far, paused or down lost its say](second-opinion-cut-short.md)
+- [In TypeScript, a bundle's second signature had no position](second-signature-had-no-position.md)
 - [A follower missed the second of two takebacks](second-takeback-is-missed.md)
 - [A sequencer that was cut off, or whose disk hung, was ready](sequencer-ready-while-useless.md)
 - [A sequencer was ready while it lacked the slots of a lost archive](sequencer-ready-without-its-archive.md)
@@ -541,7 +542,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
-- [Strangers use up a full chain's room for first changes of keys (open)](strangers-use-up-the-room-for-keys.md)
+- [Strangers use up a full chain's room for first changes of keys (a stated limit)](strangers-use-up-the-room-for-keys.md)
 - [An earlier call strayed to a counter, and overwrote its sender's later Add](stray-call-overwrites-a-later-add.md)
 - [One sequencer that was newer than the backup stopped a restored network](successor-stops-a-restored-network.md)
 - [`harborline supply` found no fault while a part of the supply was missing](supply-passed-with-a-part-missing.md)
