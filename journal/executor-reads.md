@@ -43,6 +43,11 @@ heavy caller wait looked dead to the gateway, which sent everyone's reads to the
 or has served nothing at all meanwhile, is asked last. And those four readers were told after 5 s that too few executors
 answer, so a question is no longer given up while others of its read are being answered.
 
+**On a full executor the 3 ms starved reads.** They ran from when a round was handed to a thread. If the thread came late, the round ran one query, and its caller was charged for the whole wait.
+An earlier study measured reads with a p99 of 12.3 and 2.5 s, where writes had 2.2 and 0.5 s. It lifted the limit for rounds that hold up no slot, which left the charge, and would let queries that are slow
+without fuel hold up other callers. Now a round's time begins when its queries do, for rounds of every kind. With three shared executors on one core, reads had a p99 of 184 ms and writes 190 at 3,000 submissions a
+second. At 4,800, which that core could not carry, 760 reads waited at one executor, against 7,572 before (one run each, on a busy machine).
+
 **Watchers** cost the gateway's processor, by showing outcomes as JSON. They share a third of its cores, and callers take
 turns. On a gateway with one core and 300 payments a second, one run each:
 

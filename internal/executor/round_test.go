@@ -127,3 +127,32 @@ func TestASlowQueryOfAnOldSlotIsAnsweredAndDelaysNoOther(t *testing.T) {
 	require.Greater(t, fresh.Reading.Slot, old)
 	require.Less(t, took, 100*time.Millisecond)
 }
+
+// On a full executor a round waits for a processor far longer than it runs. That wait is neither its time nor its callers' cost.
+func TestReadsKeepUpThoughRoundsWaitForAProcessor(t *testing.T) {
+	t.Parallel()
+	for _, provisional := range []bool{false, true} {
+		w := newWorld(t, 3, 1)
+		n := w.executor(1, 0)
+		w.Run(time.Second)
+		n.WorkTime = 60 * time.Millisecond
+		reads := make([]wire.Read, 600)
+		for i := range reads {
+			question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
+			reads[i] = wire.Read{Request: uint64(i), Slot: w.log.head(), Provisional: provisional, Question: question}
+		}
+		w.heard = nil
+		w.gateway(1).Send(&wire.AskReads{Reads: reads}, n.ID)
+		w.Run(300 * time.Millisecond)
+		served := 0
+		for _, h := range w.heard {
+			if m, ok := h.m.(*wire.Answers); ok {
+				for _, a := range m.Answers {
+					require.Equal(t, wire.ReadServed, a.Status)
+					served++
+				}
+			}
+		}
+		require.Len(t, reads, served)
+	}
+}

@@ -281,12 +281,16 @@ func (s *reads) prepare(c *caller, r *read) query {
 }
 
 // watchRound first tells a round that has had its time to start no more queries. If one query then goes on for
-// stuckAfter, it cuts the round off.
+// stuckAfter, it cuts the round off. A round's wait for a processor is not its time, or a full executor would run one query in each.
 func (s *reads) watchRound(r *round, now time.Time) (deadline time.Time) {
 	if now.Before(r.checkAt) {
 		return r.checkAt
 	}
-	if r.brief = false; !r.stop() {
+	if r.brief = false; r.waits() {
+		r.began, r.checkAt = now, now.Add(roundTime)
+		return r.checkAt
+	}
+	if !r.stop() {
 		r.checkAt = now.Add(r.stuckAfter)
 		return r.checkAt
 	}

@@ -109,6 +109,13 @@ func (r *round) Usage() wire.StateUsage {
 	return wire.StateUsage{Bytes: uint64(resolve.StateSize(size.Keys, size.Bytes)), Limit: s.Limit}
 }
 
+// waits reports whether the round is in time, and its Work has yet to start or has ended.
+func (r *round) waits() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.running == nil && !r.stopped
+}
+
 // stop keeps further queries from starting. If the same one is running as at the last call, it cuts that off. It spares one
 // that holds up no slot and is still reading, since fuel ends that however slow the disk is.
 func (r *round) stop() (cutOff bool) {
@@ -137,12 +144,12 @@ func (r *round) Runs(name string) bool {
 	return r.running != nil && r.running.asked.Question.Query == name
 }
 
-// next returns the query to run, or nil. The first always runs.
+// next returns the query to run, or nil.
 func (r *round) next() *query {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.running = nil
-	if r.ran < len(r.queries) && r.cost < roundCost && (!r.stopped || r.ran == 0) && !r.cutOff.Load() {
+	if r.ran < len(r.queries) && r.cost < roundCost && !r.stopped && !r.cutOff.Load() {
 		r.running = &r.queries[r.ran]
 	}
 	return r.running
