@@ -62,6 +62,7 @@ func TestExecutorsGoBackToTheKeptBlock(t *testing.T) {
 	}{
 		"nothing is lost":                         {},
 		"the lost slots are only in memory":       {lostFor: 100 * time.Millisecond},
+		"the lost slots are in the tail":          {lostFor: 7 * time.Second},
 		"the last checkpoint is lost":             {lostFor: 13 * time.Second},
 		"they were down meanwhile":                {lostFor: 13 * time.Second, down: true},
 		"every checkpoint that they have is lost": {lostFor: 2 * time.Minute, fromGenesis: true},

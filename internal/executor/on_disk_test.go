@@ -35,6 +35,7 @@ func TestWithStateOnDisk(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
 		"restarts":                 TestRestartsChangeNoRoot,
+		"a power cut":              TestAPowerCutLeavesUnderASecondToRunAgain,
 		"random faults":            TestRandomFaultsChangeNoRoot,
 		"snapshots":                TestSnapshotIsCheckedAgainstSignedRoots,
 		"a full disk":              TestFullDiskOnlyDelaysCheckpoints,

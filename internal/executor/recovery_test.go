@@ -57,6 +57,7 @@ func TestTheSecondExecutorOfARollingRestartHasLittleToRunAgain(t *testing.T) {
 	}
 	for _, n := range []*sim.Node{first, second} {
 		n.Crash()
+		require.NoError(t, n.Disk.FS.RemoveAll(tailPath)) // so that only checkpoints count
 		require.NoError(t, n.Start())
 		w.Run(500 * time.Millisecond)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/sig"
 )
 
 func FuzzLabels(f *testing.F) {
@@ -12,7 +13,8 @@ func FuzzLabels(f *testing.F) {
 		_, _ = unpack(data, make([]shortID, 3))
 		_ = codec.Decode(data, new(manifest).with(new(file)))
 		_ = codec.Decode(data, new(segment))
+		_, _ = decodeStep(data, sig.Hash{})
 		_ = codec.Decode(data, new(Head).with(new(bool)))
-	}, codec.Encode(new(segment)),
+	}, codec.Encode(new(segment)), codec.Encode(codectest.Filled(new(Step))),
 		codec.Encode(new(manifest).with(new(file))), codec.Encode(codectest.Filled(new(Head)).with(new(bool))))
 }

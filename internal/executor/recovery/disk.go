@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
+	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
@@ -43,6 +44,7 @@ type disk struct {
 	past    *past
 	metrics *metrics
 	series  *checkpoint.Series
+	tail    tail
 
 	// Of final slots:
 	block        sig.Hash // as in a checkpoint of the last
@@ -71,6 +73,7 @@ type disk struct {
 // note takes a final slot.
 func (d *disk) note(block sig.Hash, changes state.Changes, ids []resolve.IDChunk, record *history.Record) {
 	d.block = block
+	d.tail.note(changes, ids, record)
 	if len(changes) > 0 {
 		d.changes = append(d.changes, changes)
 	}
@@ -90,6 +93,7 @@ func (d *disk) restart(after history.Mark) {
 	d.ids, d.records, d.block = nil, nil, sig.Hash{}
 	d.after, d.unsavedBytes = after, 0
 	d.broken, d.due = true, true
+	d.tail.rest()
 }
 
 func (d *disk) full() bool { return d.unsavedBytes > maxUnsavedBytes }
@@ -167,7 +171,7 @@ func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
 		var written int
 		d.writingSince = d.cfg.Now()
 		d.write(func() (next *checkpoint.Series, err error) {
-			next, written, err = d.save(series, c, records, inUse)
+			next, written, err = d.past.save(series, c, records, inUse)
 			if err == nil && caughtUp {
 				dropAside(d.cfg)
 			}
@@ -176,6 +180,7 @@ func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
 			d.broken, d.after = d.broken && !c.Replaces, c.End
 			d.records = slices.Clone(d.records[len(records.Records):])
 			d.unsavedBytes -= bytes
+			d.tail.follow(d.series)
 			d.writingSince = time.Time{}
 			d.metrics.savedBytes.Add(float64(written))
 			d.metrics.unsavedBytes.Set(float64(d.unsavedBytes))
@@ -185,11 +190,11 @@ func (d *disk) saveIfDue(sweepThrough uint64, saved func()) {
 }
 
 // save writes the records first, since a restart runs no slot again that a checkpoint has. It is safe in a Work.
-func (d *disk) save(
+func (p *past) save(
 	saved *checkpoint.Series, c *checkpoint.Checkpoint, records history.Run, inUse bool,
 ) (next *checkpoint.Series, written int, err error) {
 	records.Until = c.End
-	added, err := d.past.store.Add(records)
+	added, err := p.store.Add(records)
 	if err == nil {
 		next, written, err = saved.Save(c, inUse)
 	}
@@ -217,6 +222,10 @@ func (d *disk) write(change func() (*checkpoint.Series, error), done func()) {
 			d.cfg.Log.Error("the chain's store cannot be written, and is tried again; check the disk's room and the limit on open files",
 				"error", err)
 		}
+		if disklog.IsFull(err) { // the checkpoint makes the tail needless
+			d.tail.named = false
+			d.cfg.Work(func() { _ = dropTail(d.cfg) }, func() {}) // or else the next try does
+		}
 		if disklog.IsFull(err) && (!d.chain.Behind() || d.full()) { // the chain has come as far as it can without room
 			d.cfg.Work(func() { dropAside(d.cfg) }, func() {})
 		}
@@ -229,13 +238,16 @@ func dropAside(cfg node.Config) {
 	_ = cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, asideName)) // or else the next one does
 }
 
+// headOf lacks the link, which is known once the slot is final.
+func headOf(r *replica.Replica) checkpoint.Head {
+	return checkpoint.Head{Chain: r.Chain.Snapshot(), ForgetIDs: r.ForgetIDs, Effort: r.Effort}
+}
+
 // capture copies what a checkpoint needs of the replica, which then moves on.
 func (d *disk) capture() *checkpoint.Checkpoint {
 	r := d.chain.Replica()
 	inMemory := !r.State.OnDisk()
-	c := &checkpoint.Checkpoint{
-		Head: checkpoint.Head{Chain: r.Chain.Snapshot(), ForgetIDs: r.ForgetIDs, Effort: r.Effort}, Replaces: d.broken,
-	}
+	c := &checkpoint.Checkpoint{Head: headOf(r), Replaces: d.broken}
 	c.End.Slot, c.Flush = r.Last.Slot, r.State.Flush()
 	if inMemory && r.State.OnDisk() {
 		d.cfg.Log.Info("the chain's state has outgrown its memory, and moves to the disk", "keys", r.State.Size().Keys)
@@ -268,6 +280,7 @@ func (d *disk) complete(c *checkpoint.Checkpoint) {
 	}
 	d.changes, d.changedBytes = nil, 0
 	d.ids = nil
+	d.tail.rest()
 }
 
 // saveAll asks for a checkpoint of all that has run, and reports whether there is one.
@@ -286,6 +299,6 @@ func (d *disk) saveLast() error {
 	}
 	c := d.capture()
 	d.complete(c)
-	_, _, err := d.save(d.series, c, d.unsaved(), false)
+	_, _, err := d.past.save(d.series, c, d.unsaved(), false)
 	return err
 }

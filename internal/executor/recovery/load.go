@@ -35,14 +35,43 @@ func refused(err error) bool {
 	return system && !disklog.IsDamage(disklog.Explain(err))
 }
 
-// load reads the disk, in the first Work.
+// openStores reads the disk, in the first Work. The series that it returns ends at the replica, unless that has no checkpoint.
+func (o *Opening) openStores(origin replica.Origin, kept wire.Slot) (r *replica.Replica, saved *checkpoint.Series, p *past, err error) {
+	cfg := o.cfg
+	owner, dir := OwnerOf(cfg.Network, cfg.Self.Chain), cfg.FS.PathJoin(cfg.Dir, storeName)
+	if err := takeBack(cfg, origin, dir, cfg.FS.PathJoin(cfg.Dir, asideName), owner); err != nil {
+		return nil, nil, nil, err
+	}
+	var tail *checkpoint.Step
+	if saved, err = checkpoint.Open(cfg.FS, dir, owner); saved != nil && err == nil {
+		r, tail = restoreWithTail(cfg, origin, saved)
+	}
+	var end history.Mark
+	if tail != nil {
+		end = saved.End()
+	} else if r, saved, err = load(o, origin); err == nil {
+		end = r.Last
+	} else {
+		return nil, nil, nil, err
+	}
+	if p, err = openPast(cfg, owner, saved, end, kept, o.metrics.rebuilds); err != nil || tail == nil {
+		return r, saved, p, err
+	}
+	if saved, err = saveTail(p, saved, r, tail); err == nil {
+		return r, saved, p, nil
+	}
+	cfg.Log.Warn("the slots since the last checkpoint cannot be saved, so they are run again", "error", err)
+	if r, saved, err = load(o, origin); err != nil {
+		err = errors.Join(err, p.store.Close())
+	}
+	return r, saved, p, err
+}
+
+// load returns the state of the store's newest checkpoint, or else the first one.
 func load(opening *Opening, o replica.Origin) (*replica.Replica, *checkpoint.Series, error) {
 	cfg, m := opening.cfg, opening.metrics
 	owner := OwnerOf(cfg.Network, cfg.Self.Chain)
 	dir, aside := cfg.FS.PathJoin(cfg.Dir, storeName), cfg.FS.PathJoin(cfg.Dir, asideName)
-	if err := takeBack(cfg, o, dir, aside, owner); err != nil {
-		return nil, nil, err
-	}
 	r, saved, err := restore(cfg, o, dir, owner)
 	if r != nil {
 		_ = cfg.FS.RemoveAll(opening.dir()) // left by a crash; or else the next start does

@@ -59,18 +59,14 @@ func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire
 		return nil, nil, err
 	}
 	hashOwn(cfg, origin)
-	loaded, saved, err := load(o, origin)
-	if err != nil {
-		return nil, nil, err
-	}
-	past, err := openPast(cfg, OwnerOf(cfg.Network, cfg.Self.Chain), saved, loaded.Last, kept, m.rebuilds)
+	loaded, saved, past, err := o.openStores(origin, kept)
 	if err != nil {
 		return nil, nil, err
 	}
 	seats := committee(cfg).Nodes
 	c := &Checkpointer{
 		cfg:      cfg,
-		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, after: loaded.Last, block: saved.Block()},
+		disk:     disk{cfg: cfg, past: past, metrics: m, series: saved, tail: tail{cfg: cfg}, after: loaded.Last, block: saved.Block()},
 		transfer: newTransfer(cfg, origin, m),
 		backfill: backfill{
 			cfg: cfg, past: past, origin: origin, program: program, metrics: m,
@@ -82,6 +78,9 @@ func (o *Opening) Open(origin replica.Origin, program replica.Program, kept wire
 	parts, _ := saved.Parts()
 	c.disk.broken, c.insurer.disk = loaded.Last.Slot > 0 && len(parts) == 0, &c.disk
 	c.disk.due = c.disk.broken || (loaded.State.OnDisk() && !saved.OnDisk()) // or the next start would write the pages again
+	if len(parts) > 0 {
+		c.disk.tail.follow(saved)
+	}
 	if c.transfer.disk = &c.disk; o.arrived() {
 		c.transfer.bytesPerMicro = o.transfer.bytesPerMicro
 	}
@@ -197,10 +196,11 @@ func (c *Checkpointer) tendHistory() {
 	c.backfill.fill()
 }
 
-// EndTurn starts a checkpoint and compares roots, if either is due.
+// EndTurn starts a checkpoint or a step of the tail, and compares roots, if those are due.
 func (c *Checkpointer) EndTurn() {
 	if c.transfer.loaded == nil && !c.disk.chain.Busy() {
 		c.disk.saveIfDue(c.transfer.sweepThrough(), c.tendHistory)
+		c.disk.stepIfDue()
 	}
 	c.transfer.fetcher.Pause(c.transfer.needsLink())
 	c.comparer.endTurn()

@@ -71,10 +71,13 @@ func moveIfUnread(cfg node.Config, dir string, cause error) error {
 	}
 }
 
-// rewindStores leaves no checkpoint of a slot past kept.
+// rewindStores leaves no checkpoint of a slot past kept, and no tail, which might follow the one that is left.
 func rewindStores(cfg node.Config, kept wire.Slot) error {
 	if kept == run.AllKept {
 		return nil
+	}
+	if err := dropTail(cfg); err != nil {
+		return err
 	}
 	for _, name := range []string{storeName, asideName, replayName} {
 		dir := cfg.FS.PathJoin(cfg.Dir, name)

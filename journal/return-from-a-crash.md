@@ -1,0 +1,36 @@
+# The return from a crash
+
+**Problem.** When every node crashed for 2 s under load, service suffered for 5 to 19 s more. An earlier study blamed the replay: checkpoints are up to 12 s old, and all three replicas fetch those
+sections from storage and run them again.
+
+**How we looked.** Nodes logged each stage of their start, and a script read their metrics every 0.4 s. The runs are `crash-at-twice-peak` on 32 cores and `crash-under-load` on 6, with the crash after 5 to 12 s.
+Each figure is one run unless it says otherwise, and the host took processor time from most runs on 32 cores.
+
+**Wrong guess: that the replay is most of it.** With `recovery_ms` at 8.8 s, the log stood until 3.2 s after the restart, and the first submission was saved at 4.0 s. The exchange's primary had its state
+after 5.2 s, and had replayed by 6.8 s.
+
+## The replay
+
+| option | `recovery_ms` at twice the peak; on 6 cores | cost |
+|---|---|---|
+| as it was | 8,782; 5,461 | |
+| a checkpoint every 0.5 s; every second | 5,992; 4,266 | on 6 cores, the slowest bundle of a calm second went from about 250 ms to about 550 |
+| a tail | 5,471; 4,720 | one write and one sync for each step |
+
+A checkpoint makes two files, syncs four times, merges its changes and indexes its outcomes, whatever it holds. A step of the tail only copies what is already encoded, and overwrites blocks that the file has.
+
+Not built: a journal of sections, which saves the fetch and the signatures but still runs every call, and writes each submission three more times. A step for each slot would take the chain's unresolved work
+80 times a second. A tail without syncs is lost in a power cut, which is how all nodes crash together.
+
+**A start turns the tail into a checkpoint.** It could have gone on from memory. But then recoveries, give-ups and snapshots would each have had to know of a third place for slots, and an executor beside
+a stopped log would have had unsaved work for good. This way a crash is a clean stop that came a moment earlier, and only two things are new: going back deletes the tail, and a tail that does not give its root is ignored.
+
+## Clients waited for their own failed dials
+
+A gateway ends the streams that began before it had a slot, since their clients could not check their clocks. Clients counted that as one more failure after those of the outage, and waited 0.5 to 0.75 s.
+A greeting now ends the count. On a small network, the first submission after a gateway had joined the log came 0.57 and 0.69 s later before, and within 0.1 s now.
+
+## The tree was built on one processor
+
+A node gets processors as it shows use of them, and `parallel.For` takes as many as there are when it begins. A loader now asks for one for each 65,536 keys. From the exchange's last key to its root took
+0.8 s without that, and 0.0 to 0.6 s with it (three replicas in each of one and two runs).
