@@ -22,6 +22,7 @@ type connection struct {
 // run returns once the link is retired, or the client closes.
 func (c *connection) run() {
 	l, tried := c.link, sync.OnceFunc(func() { close(c.link.tried) })
+	wasGreeted := false
 	for failures, missed := 0, 0; ; failures++ {
 		select {
 		case <-l.wanted:
@@ -31,12 +32,12 @@ func (c *connection) run() {
 		err := c.serve(missed, tried)
 		greeted := l.socket.Swap(nil) != nil
 		worked := greeted && time.Since(began) > reconnectAfter
-		if worked {
+		if worked || (greeted && !wasGreeted) { // the dials that failed in an outage say nothing of a gateway that is back
 			failures = 0
 		} else if !greeted && errors.Is(err, errSilent) {
 			missed++
 		}
-		if errors.Is(err, errUnused) {
+		if wasGreeted = greeted; errors.Is(err, errUnused) {
 			failures = 0
 			continue
 		}

@@ -144,6 +144,7 @@ type fakeGateway struct {
 	open      atomic.Int64 // submissions that it has not ended at once
 	streams   atomic.Int64 // that are open
 	frozen    atomic.Bool
+	down      atomic.Bool  // it takes no stream
 	lag       atomic.Int64 // the time that replies spend in a queue, while heartbeats keep coming
 
 	// These are set before a client connects.
@@ -179,6 +180,10 @@ func (g *fakeGateway) thawed(ctx context.Context) error {
 }
 
 func (g *fakeGateway) serveStream(w http.ResponseWriter, r *http.Request) {
+	if g.down.Load() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	socket, err := frame.Accept(w, r, 0)
 	if err != nil {
 		return

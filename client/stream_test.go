@@ -119,3 +119,24 @@ func TestThroughAProxy(t *testing.T) {
 		}
 	})
 }
+
+// A gateway that is back from an outage ends the streams that began before it had a slot.
+func TestTheFailedDialsOfAnOutageDelayNoStreamAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits)
+		g := gateways[0]
+		g.unasked = make(chan *frame.Reply, 1)
+		g.down.Store(true)
+		c := dial(t, gateways, client.Options{})
+		_, err := c.Submit(t.Context(), build(t, "chain-1"))
+		requireError(t, err, client.CodeUnavailable, true)
+		g.down.Store(false)
+		mustCommit(t, c, build(t, "chain-1"))
+
+		g.unasked <- &frame.Reply{End: &frame.Refusal{Code: "unavailable", RetryAfter: time.Millisecond}}
+		time.Sleep(50 * time.Millisecond)
+		began := time.Now()
+		mustCommit(t, c, build(t, "chain-1"))
+		require.Less(t, time.Since(began), 50*time.Millisecond)
+	})
+}

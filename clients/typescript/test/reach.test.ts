@@ -23,11 +23,13 @@ import { simulateTime, sleep } from "./time.js";
 
 /** Plays a gateway at the end of a line, which can forget its connections. */
 function simulateLine(t: TestContext, tripMs: number) {
-  const line = { connections: 0, forgotten: 0, isFrozen: false };
+  const line = { connections: 0, forgotten: 0, isFrozen: false, isDown: false, end: (): void => undefined };
   t.mock.method(platform, "connect", (_url: string, _protocols: string[], events: SocketEvents) => {
     const own = ++line.connections;
     const later = (trips: number, task: () => void) =>
       setTimeout(() => own > line.forgotten && !line.isFrozen && task(), trips * tripMs);
+    line.end = () => events.closed("it was ended");
+    if (line.isDown) later(0.5, line.end);
     for (const trips of [1, 2, 3]) later(trips, () => events.stepped?.());
     later(4, () => events.opened());
     const send = (message: Uint8Array) => {
@@ -65,6 +67,17 @@ for (const frozenMs of [2_000, 12_000]) {
     await within(save(), 1_000);
   });
 }
+
+test("the failed dials of an outage delay no stream after it", async (t) => {
+  const within = simulateTime(t);
+  const { line, save } = simulateLine(t, 2);
+  line.isDown = true;
+  await within(assert.rejects(save()), 10_000);
+  line.isDown = false;
+  await within(save(), 3_000);
+  line.end();
+  await within(sleep(50).then(save), 120);
+});
 
 test("a quiet stream is kept if it answers, and if its gateway answers nobody", async (t) => {
   const within = simulateTime(t);

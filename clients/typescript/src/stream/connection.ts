@@ -96,6 +96,7 @@ export class Connection {
   /** Requests wait for a first reply, so that those meant for a dead gateway are known not to have been sent. */
   #state: "greeting" | "open" | "closed" = "greeting";
   #finalHeader: Uint8Array = new Uint8Array();
+  #wasGreeted = false;
   #greeting: Greeting | undefined;
   /** These go by the wall's clock, which runs on while the process is frozen or the machine sleeps. */
   #checkedAt = Date.now();
@@ -215,6 +216,10 @@ export class Connection {
   /** It is 0 until the gateway has greeted. */
   get roundTripMs(): number {
     return this.#twoTripsMs / 2;
+  }
+
+  get wasGreeted(): boolean {
+    return this.#wasGreeted;
   }
 
   get isOpen(): boolean {
@@ -436,6 +441,7 @@ export class Connection {
   #close(refusal?: frames.Refusal): void {
     if (this.#state === "closed") return;
     const unseen = this.#state === "open" && this.#silent > silentChecks && !this.#socket.received;
+    this.#wasGreeted = this.#state === "open";
     this.#state = "closed";
     this.#stopChecks();
     this.#stopDoubting();

@@ -18,6 +18,8 @@ export class Stream implements Carrier {
   /** Why the last connection ended, which requests are told until it is time to connect again. */
   #down: { refusal: Refusal; until: number } | undefined;
   #failures = 0;
+  /** Whether the gateway greeted on the last connection. */
+  #greeted = false;
   /** Of all earlier connections. */
   #lastTag = 0;
   /** Reads whose answers may have been too long for a socket that shows no progress. A call shows it. */
@@ -155,9 +157,12 @@ export class Stream implements Carrier {
     const began = performance.now();
     const closed = (refusal?: Refusal) => {
       const now = performance.now();
+      const greeted = this.#connection?.wasGreeted ?? false;
       this.#lastTag = this.#connection?.lastTag ?? this.#lastTag;
       this.#connection = undefined;
-      if (now - began > steadyAfterMs) this.#failures = 0;
+      // The dials that failed in an outage say nothing of a gateway that is back.
+      if (now - began > steadyAfterMs || (greeted && !this.#greeted)) this.#failures = 0;
+      this.#greeted = greeted;
       this.#down = refusal && { refusal, until: now + backoffMs(this.#failures++, 0) / 2 };
     };
     try {
