@@ -65,6 +65,7 @@ const (
 	Checks Use = iota
 	Guesses
 	Files
+	Trees
 	uses
 )
 

@@ -12,6 +12,9 @@ import (
 // one in filterShare.
 const layerShare, filterShare = 3, 8
 
+// A tree is built on a processor for each keysPerProcessor, which take 50 ms. They must be there when it begins.
+const keysPerProcessor = 1 << 16
+
 // Loader builds a state of any size within its folder's memory. It is for one goroutine, and its methods block. After one of
 // them has failed, the others do nothing, and Err and Finish tell why.
 //
@@ -105,6 +108,8 @@ func (l *Loader) Set(key, value []byte) {
 	if l.seen == nil {
 		if l.top.set(key, value); !l.folder.fitsMemory(l.top.size()) {
 			l.spillFirst()
+		} else if keys := l.top.values.Len(); keys > 0 && keys%keysPerProcessor == 0 {
+			parallel.Demand(parallel.Trees, min(keys/keysPerProcessor, fanOut*fanOut))
 		}
 		return
 	}
