@@ -34,3 +34,16 @@ A greeting now ends the count. On a small network, the first submission after a 
 
 A node gets processors as it shows use of them, and `parallel.For` takes as many as there are when it begins. A loader now asks for one for each 65,536 keys. From the exchange's last key to its root took
 0.8 s without that, and 0.0 to 0.6 s with it (three replicas in each of one and two runs).
+
+## Some nodes cleared 512 MiB before they began
+
+In most runs a few processes reached their first line 1.3 to 3.1 s after they were forked, where the others took 0.3 s. A stopped log waits for every executor and gateway, so one such node held up all.
+
+| left out | the latest first line, s |
+|---|---|
+| collapsing the program's pages, which was our guess | 2.9; 3.1 on 6 cores |
+| that, and the long turns of a node that is not ready | 2.1; 1.5 on 6 cores |
+| those, and the advice for the heap | 0.6 |
+
+[That advice](huge-pages.md) allocates 512 MiB and means to touch none of it. But Go clears a whole allocation if any of its pages was used before, which depends on a collection during the program's
+initialization. The range now comes from a `strings.Builder`, which clears nothing.

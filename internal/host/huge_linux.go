@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"runtime/debug"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,7 +34,11 @@ func adviseHeap() {
 	if unix.Getrlimit(unix.RLIMIT_AS, &addresses) != nil || addresses.Cur != unix.RLIM_INFINITY {
 		return
 	}
-	_ = unix.Madvise(make([]byte, min(hugeHeap, UsableMemory()/16)), unix.MADV_HUGEPAGE)
+	// If any page of it has been used before, make would clear it all, which takes seconds on a busy machine. A Builder clears none.
+	var room strings.Builder
+	room.Grow(int(min(hugeHeap, UsableMemory()/16)))
+	room.WriteByte(0) // an empty string need not have an address
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(room.String()), room.Cap()), unix.MADV_HUGEPAGE)
 }
 
 // collapseProgram changes the system's cache of the file, so all processes of one program share the same huge pages.

@@ -1,22 +1,50 @@
 package host
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func TestHugePagesTakeNoneOfALimitedAddressSpace(t *testing.T) {
+// ranInChild runs the test in a process of its own, unless this is that.
+func ranInChild(t *testing.T) bool {
 	const inChild = "HARBORLINE_TEST_LIMITED"
-	if os.Getenv(inChild) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-		child.Env = append(os.Environ(), inChild+"=1")
-		said, err := child.CombinedOutput()
-		require.NoError(t, err, "%.300s", said)
+	if os.Getenv(inChild) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), inChild+"=1")
+	said, err := child.CombinedOutput()
+	require.NoError(t, err, "%.300s", said)
+	return true
+}
+
+func TestAdvisingAHeapThatWasUsedTouchesNoneOfIt(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	resident := func() (pages int) {
+		sizes, err := os.ReadFile("/proc/self/statm")
+		require.NoError(t, err)
+		_, err = fmt.Sscan(string(sizes), new(int), &pages)
+		require.NoError(t, err)
+		return pages * os.Getpagesize()
+	}
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, 16<<20))
+	runtime.GC()
+	before := resident()
+	adviseHeap()
+	require.Less(t, resident()-before, 32<<20)
+}
+
+func TestHugePagesTakeNoneOfALimitedAddressSpace(t *testing.T) {
+	if ranInChild(t) {
 		return
 	}
 	sizes, err := os.ReadFile("/proc/self/statm")
