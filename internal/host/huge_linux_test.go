@@ -36,6 +36,7 @@ func TestAdvisingAHeapThatWasUsedTouchesNoneOfIt(t *testing.T) {
 		require.NoError(t, err)
 		return pages * os.Getpagesize()
 	}
+	runtime.GC() // so that the collector makes nothing new above the used pages
 	runtime.KeepAlive(bytes.Repeat([]byte{1}, 16<<20))
 	runtime.GC()
 	before := resident()
