@@ -47,3 +47,17 @@ In most runs a few processes reached their first line 1.3 to 3.1 s after they we
 
 [That advice](huge-pages.md) allocates 512 MiB and means to touch none of it. But Go clears a whole allocation if any of its pages was used before, which depends on a collection during the program's
 initialization. The range now comes from a `strings.Builder`, which clears nothing.
+
+A small program that frees 16 MiB and then makes the allocation had over 500 MiB resident in 20 of 20 runs, and at most 20 with the `Builder`. Our first test passed without the fix, since it met no used page.
+
+## What is left
+
+With three shared executors on one core at 2,000 submissions a second, a chain fetched at most 57 sections after a crash, and 357 submissions failed where 4,000 were due in the outage. The earlier study had
+3,400 to 5,900 sections for one executor's twelve chains at 3,000 a second, and we had 233.
+
+**The target of 3 s is not met at twice the peak.** Before the last fix above, runs took 4.7 to 6.8 s, or did not recover before the load ended when the host took much time. On 6 cores they took 3.7 to 5.2 s.
+
+- **Loading.** The exchange has 939,000 keys. Running its genesis takes 0.8 s on one thread, and 2 s beside 119 other executors that are starting. A short run's checkpoints all lie on the genesis.
+- **The slow tail after a clean stop** appears to be the clients' retries. What was sent in the last 3 s of an outage arrives in its first second after, and only spare capacity works that off. In the traces,
+  executors were within a few slots of the log while thousands of submissions queued at the gateway. Serving new work first would shorten the tail, but would have to keep each sender's order. We did not try it.
+- **A stopped log waits** for every executor and gateway to answer. That took 0.3 to 1.4 s, while executors shared their processors with their own loading.
