@@ -32,6 +32,13 @@ func (c *cluster) bootAs(n *sim.Node, off time.Duration) {
 	c.Run(2 * time.Second)
 }
 
+func muteRightClocks(from, _ *sim.Node, m wire.Message) wire.Message {
+	if _, tells := m.(*wire.ClockReading); tells && from.Jump == 0 {
+		return nil
+	}
+	return m
+}
+
 func TestFastClocksShortOfAQuorumDoNotMoveTheLog(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{4, 7} {
@@ -42,13 +49,10 @@ func TestFastClocksShortOfAQuorumDoNotMoveTheLog(t *testing.T) {
 					n.Kill()
 				}
 			},
-			"right clocks do not answer": func(c *cluster, _ []*sim.Node) {
-				c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
-					if _, tells := m.(*wire.ClockReading); tells && from.Jump == 0 {
-						return nil
-					}
-					return m
-				}
+			"right clocks do not answer": func(c *cluster, _ []*sim.Node) { c.tamper = muteRightClocks },
+			"far apart, and right clocks do not answer": func(c *cluster, _ []*sim.Node) {
+				c.Apart = func(_, _ wire.NodeID) time.Duration { return 20 * ms }
+				c.tamper = muteRightClocks
 			},
 			"one clock is a little behind the log": func(c *cluster, right []*sim.Node) { c.bootAs(right[0], -150*ms) },
 			"one clock is far behind the log":      func(c *cluster, right []*sim.Node) { c.bootAs(right[0], -time.Hour) },
