@@ -27,7 +27,7 @@ The rest of the gap to 9 µs came with the machine: Go gave each slot to another
 
 ## The calls' thread
 
-For the rows with variants, each executor drew a variant for every ten slots of one run. The host took a seventh of that run's processor time, so these are medians over slots.
+For the rows with variants, each executor drew a variant for every ten slots of one run. The host took a seventh of that run's processor time, so these are medians over slots. The last two rows are from a second run, on a calm host.
 
 | change | gain |
 |---|---|
@@ -38,7 +38,8 @@ For the rows with variants, each executor drew a variant for every ten slots of 
 | The exchange reads its market and pages in place (`View.Peek`) | not timed alone. In a book that lost cancels had deepened, copying the market to the heap was a tenth of the thread's time |
 | **Lost:** prefetching entries, spare cells and waiting calls | 26.1 against 26.8 µs for the entries, and 25.0 against 28.2 for the rest; orders did not move. The commit is "Prefetch a slot's entries, cells and waiting calls" |
 | **Lost:** bits of an id's hash in the table of used ids | 72 to 107 ns an id against 70 to 107 (`BenchmarkEntry`) |
-| **Lost:** hashing items in pieces of 64 in place of 256 | 5.5 against 5.8 µs for all that follows the calls |
+| Hashing a large slot's items in pieces of 64 in place of 256 | what follows the calls went from 3.9 µs an entry to 3.2. The run on the busy host had shown 5.5 and 5.8, so I first dropped it |
+| **Not taken:** `Apply` beside the hashing in smaller slots; prefetching what a promotion writes | 3.8 to 3.5 µs; 14.3 to 14.2. The first would wake threads in lighter loads too |
 
 I rejected on paper that a call waits unseen behind one with the same method. It saves the short trial too, but a method that sometimes only counts would then lose its right to pass.
 
@@ -62,3 +63,16 @@ The trace also had the gateway's own window saturated for much of the rush, and 
 
 Reading pages in place changed the recorded digests of version 2 of the rules. A trial run sees each key as its first holder leaves it, so it can find a page gone that its market still lists.
 The old loop then read that page until its fuel ran out, where mine panicked. Old slots still do that. From version 6 on, the order stops there.
+
+## All together
+
+These are in turn with the commit before, without the smaller pieces of hashing. The rush is cut to 20 s, and the full exchange to 9. In brackets are the seconds that the vCPUs waited for the host.
+
+| | before | after |
+|---|---|---|
+| rush: valid bundles committed | 79.8% (64), 81.5% (10), 87.3% (1) | 100% (27), 100% (3), 100% (2) |
+| rush: worst 5 s | never, three times | 1,349, 323 and 256 ms |
+| full exchange: median and p99, in the first of those runs | 695 and 2,208 ms | 154 and 1,068 ms |
+| `peak`, cut to 7 s, once: cores; bundles' median and p99 | 13.65; 52 and 77 ms | 13.57; 53 and 83 ms |
+
+At 42,000 submissions a second the rush's entry now takes 19 to 20 µs by the clock. What is left is flat: the application takes 36% of the thread, hashing and `Apply` 13%, and most of the rest is misses on items and cells.

@@ -69,7 +69,8 @@ func (c *summary) Code(coder *codec.Coder) {
 }
 
 // hashPiece is how many items or outcomes take long enough to hash for a thread of their own.
-const hashPiece = 256
+// Where there are items for two such threads, they go in pieces of itemPiece, so that none is waited for long.
+const hashPiece, itemPiece = 256, 64
 
 // settled is what the chain must know of an item that has changed.
 type settled struct {
@@ -97,7 +98,11 @@ func (c *Chain) hashItems() {
 		return
 	}
 	c.settled = slices.Grow(c.settled, len(c.dirty))[:len(c.dirty)]
-	parallel.Ranges(len(c.dirty), hashPiece, func(from, to int) {
+	piece := hashPiece
+	if len(c.dirty) >= 2*hashPiece {
+		piece = itemPiece
+	}
+	parallel.Ranges(len(c.dirty), piece, func(from, to int) {
 		for i := from; i < to; i++ {
 			c.settled[i] = c.dirty[i].settle()
 		}
