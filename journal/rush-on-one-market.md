@@ -76,3 +76,16 @@ These are in turn with the commit before, without the smaller pieces of hashing.
 | `peak`, cut to 7 s, once: cores; bundles' median and p99 | 13.65; 52 and 77 ms | 13.57; 53 and 83 ms |
 
 At 42,000 submissions a second the rush's entry now takes 19 to 20 µs by the clock. What is left is flat: the application takes 36% of the thread, hashing and `Apply` 13%, and most of the rest is misses on items and cells.
+
+## Left open: a cancel in a deep book
+
+The full exchange gets dearer as it runs, and then some 0.1% of its calls abort as `busy`, before these changes and after. A cancel reads every page of its price, oldest first.
+The generator sends a signer's calls through several clients, so some cancels come before their orders, which then stay for good. I ran 800,000 calls in `resolve` alone, 1,600 a slot, to see what that does.
+
+| | pages at the end | fuel for a call | aborted at the limit of heavy calls |
+|---|---|---|---|
+| in the order of sending | 77 | 6,900 throughout | 0 |
+| each slot shuffled | 2,565 | 8,700, rising to 29,000 | 5,728 |
+
+That shuffle is probably harsher than the generator's, and I did not confirm the cause on processes. But real books are deep too. Searching from the newest order would not help a cancel whose order is gone.
+That needs an index by owner and id, or a filter for each page in the directory, with a way to cover the orders that already rest.
