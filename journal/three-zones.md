@@ -85,6 +85,31 @@ A scripted run does: two zones go on alone, and come back from a power cut.
 
 By hand, on real processes, we killed one zone for good, then killed and restarted the other two, and replaced the lost zone's 3 sequencers and 4 storage nodes in turn. Each change was admitted at its first try, calls went on, and the audit passed.
 
+## Measured, and a miss
+
+`three-zones` cuts each zone off for 6 s at the peak. We aimed for 99.9% of valid bundles, and a p99 of 500 ms in the worst 5 s. On one machine of 32 cores it misses both.
+
+| run | valid bundles committed | refused as `overloaded`, of 1,625,000 | slowest bundle while a zone is away | p50 of bundles |
+|---|---|---|---|---|
+| 1, on a busy host | 99.18% | 3,243 | 376 ms | 80 ms |
+| 2 | 98.96% | 6,921 | 351 ms | 60 ms |
+| 3 | 98.99% | 1,365 | 351 ms | 62 ms |
+
+No promise was broken. The third figure leaves out the last second of each cut, whose bundles meet the return. **The loss of a zone is borne, and its return is not:** for about 3 s, bundles wait for seconds or fail.
+To find the cause we cut off parts of one zone for 6 s, in one run of 15 s each. The host was busy in all of them.
+
+| cut off | committed | worst 5 s | p99 of the wait in the load generator itself |
+|---|---|---|---|
+| the whole zone | 99.32% | never | 89 ms |
+| its 40 executors alone | 98.36% | never | 174 ms |
+| all but its storage nodes | 98.90% | never | 461 ms |
+| all but its executors | 100% | 156 ms | 4 ms |
+| its storage nodes | 100% | 212 ms | 6 ms |
+| its sequencers and gateway | 100% | 136 ms | 4 ms |
+
+So the cause is the executors, and not the quorums. Even the generator waits, which suggests that 40 executors that catch up at once take all the cores. We have no profile of that, and no run on separate machines.
+The next thing to try is to pace an executor that catches up on a crowded machine while its chain has a quorum without it, as storage paces its repairs.
+
 ## Older clients
 
 A genesis with the usual quorums keeps version 5 and its bytes, with or without zones. One that states quorums has version 6. We ran release 0.5.0 on both. It reads the first. Of the second, its TypeScript client says
