@@ -21,6 +21,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [MACs in place of signatures between nodes](macs.md)
 - [Changing the registry through the log](registry-in-the-log.md)
 - [Changing members through the log](members.md)
+- [Three zones that bear the loss of one](three-zones.md)
 - [Clocks that jump](clock-jumps.md)
 - [A gap of over an hour between slots](long-gaps.md)
 - [Catching up over a slow link](catching-up.md)
@@ -78,6 +79,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [A chain bounds its own growth](state-and-writes.md)
 - [State on disk](state-on-disk.md)
 - [Calls in parallel](parallel-calls.md)
+- [A rush on one market](rush-on-one-market.md)
+- [The return from a crash](return-from-a-crash.md)
 
 ## Gateways
 
@@ -126,6 +129,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [New chains are closed until they have their keys](closed-chains.md)
 - [Assets](assets.md)
 - [Scheduled calls](scheduled-calls.md)
+- [Errands: programs as parties](errands.md)
 - [The order book in keys and values](order-book.md)
 - [A market is closed out before it runs into debt](close-out.md)
 - [Dealing cards on a chain without secrets](card-deal.md)

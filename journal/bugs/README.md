@@ -612,6 +612,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [viem lost the logs of a large poll](viem-loses-a-large-poll.md)
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
+- [Votes cast ahead let fast clocks move the log](votes-ahead-let-fast-clocks-move-the-log.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)
