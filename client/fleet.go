@@ -153,7 +153,16 @@ func (f *fleet) rankOf(r route, l *link) int {
 
 // choose returns the route's first gateway in the best condition, counting from a rank. It returns nil if none is
 // connected. It is called with the dispatcher's mutex held.
+//
+// A request that leaves a slow home turns to a near gateway if one is sound, since a far one might be slower still.
 func (f *fleet) choose(r route, from int, now time.Duration) (best *link, rank int) {
+	if from <= 1 && r.home != nil && now < r.home.leftUntil {
+		for i := 1; i < len(f.links); i++ {
+			if l := f.choice(r, i); l.condition(now) == sound && slices.Contains(f.usual(), l) {
+				return l, i
+			}
+		}
+	}
 	bestCondition := down
 	for i := from; i < from+len(f.links) && bestCondition < sound; i++ {
 		if l := f.choice(r, i); l.condition(now) > bestCondition {

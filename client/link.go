@@ -44,6 +44,7 @@ type link struct {
 	readUpTo      time.Duration // the gateway has read all that was sent by then, as its last pong shows
 	opening       time.Duration // how long its stream has been waited for
 	doubt         doubt
+	stopwatch     stopwatch
 	hangUp        context.CancelCauseFunc
 	attempts      map[uint64]*request       // by tag
 	earlier       map[uint64]*request       // by the tags of their earlier attempts
@@ -105,7 +106,7 @@ func (l *link) sendHeld() {
 }
 
 func (l *link) cancel(tag uint64) {
-	if len(l.cancels) < maxCancels {
+	if l.dropTiming(tag); len(l.cancels) < maxCancels {
 		l.cancels = append(l.cancels, tag)
 		wake(l.woken)
 	}
@@ -121,7 +122,7 @@ func (l *link) find(tag uint64, read bool) *request {
 
 // expected reports whether the gateway should be speaking.
 func (l *link) expected() bool {
-	return l.connected && (len(l.attempts)+len(l.calls) > 0 || l.isSilent || l.probed)
+	return l.connected && (len(l.attempts)+len(l.calls) > 0 || l.isSilent || l.probed || l.stopwatch.tag != 0)
 }
 
 // judgeSilence is one check of whether the gateway speaks. A reply that is still arriving counts.

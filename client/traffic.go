@@ -64,12 +64,14 @@ func (d *dispatcher) fill(l *link, f *frame.Request, jumped *Error) (busy, more 
 		r.submission.sent.Store(true)
 		r.submission.sentHere.Store(true)
 		r.left = true
+		d.startTiming(l, r, now)
 		ahead := r.tagsAhead()
 		r.follows = len(ahead) > 0
 		f.Submits = append(f.Submits, frame.Submit{
 			Tag: r.tag, Submission: r.signed, Provisional: r.watch.Provisional != nil, Resent: r.exposed(), Follows: ahead,
 		})
 	}
+	l.addProbe(f)
 	l.unsent = l.unsent[:copy(l.unsent, l.unsent[taken:])]
 	f.Watches, f.Credits = takeUpTo(&l.watches, frameWatches), takeUpTo(&l.credits, frame.MaxItems)
 	if len(l.watches) == 0 { // a cancel must not pass its watch
@@ -113,6 +115,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 	l.sendHeld()
 	for _, saved := range reply.Saved {
 		for _, tag := range saved.Tags {
+			l.stopTiming(tag, now)
 			r := l.find(tag, false)
 			if to.saved = append(to.saved, r); r != nil {
 				r.saved, r.taken = true, true
@@ -125,6 +128,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		to.provisional = append(to.provisional, l.find(reply.Provisional[i].Tag, false))
 	}
 	for i := range reply.Endings {
+		l.stopTiming(reply.Endings[i].Tag, now)
 		to.endings = append(to.endings, l.answered(reply.Endings[i].Tag, false))
 	}
 	for i := range reply.Answers {
@@ -134,6 +138,7 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 	for _, refused := range reply.Refused {
 		e := fromFrame(&refused.Refusal)
 		for _, tag := range refused.Tags {
+			l.dropTiming(tag)
 			if r := l.attempts[tag]; r != nil {
 				d.refuse(r, e, now)
 			} else if s := l.subscriptions[tag]; s != nil {
@@ -144,11 +149,13 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		}
 	}
 	for _, tag := range reply.Waiting {
+		l.dropTiming(tag)
 		if r := l.find(tag, false); r != nil {
 			r.queued = true
 		}
 	}
 	for _, tag := range reply.OutOfTurn {
+		l.dropTiming(tag)
 		if r := l.find(tag, false); r != nil && r.follows && !r.saved {
 			d.takeBack(r, now)
 		}
@@ -204,6 +211,7 @@ func (d *dispatcher) conclude(l *link, verdicts []checkedAnswer) {
 			if v.outcome != nil && v.outcome.Committed() {
 				commits++
 				waited += now - r.began
+				d.noteCommit(l, r, now)
 			}
 			r.endEarlier(r.tag, now)
 			r.release()
@@ -222,6 +230,8 @@ func (d *dispatcher) conclude(l *link, verdicts []checkedAnswer) {
 	}
 	if commits > 0 {
 		d.latency.Observe(waited / commits)
+		l.stopwatch.proven.Observe(waited / commits)
+		l.stopwatch.provenAt = now
 	}
 }
 
@@ -290,6 +300,7 @@ func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 		l.takeEarlier(tag)
 	}
 	clear(l.outrun)
+	l.dropTiming(l.stopwatch.tag)
 	for _, s := range l.subscriptions {
 		s.fail(new(*l.absence))
 	}
