@@ -14,8 +14,8 @@ import { RetryBudget, type Traffic } from "./overload.js";
 import { type Judge, maxAgeMs, RegistryBehind, Stale, Verifier } from "./proof/judge.js";
 import { type Attempt, type Inquire, pursue } from "./pursuit.js";
 import { currentWithinMs, type Head, othersPatienceMs, Registry } from "./registry.js";
+import { Slowness } from "./slow.js";
 import { Spares } from "./spare.js";
-import { Stutters } from "./stutter.js";
 import type { Submission } from "./submission.js";
 import type { Member, Turn } from "./turn.js";
 
@@ -48,11 +48,11 @@ interface Particulars {
 
 export class Caller {
   readonly registry: Registry;
+  readonly slowness: Slowness;
   readonly #verifier: Verifier;
   readonly #budget = new RetryBudget();
   readonly #home = new Home();
   readonly #spares = new Spares();
-  readonly #stutters = new Stutters();
   #known: Gateway[] = [];
   /** The registry's revision when the gateways were listed. */
   #listedAt = -1;
@@ -67,6 +67,8 @@ export class Caller {
   ) {
     this.#verifier = new Verifier(network);
     this.registry = new Registry(network, this.#verifier);
+    // Only streams are timed, and a transport of the program's makes none.
+    this.slowness = new Slowness(network, () => (this.#home.isBusy && !options.transport ? this.#known : []));
     followLogTime(new WeakRef(this), 2 * defaultLifetimeMs(network));
   }
 
@@ -87,9 +89,7 @@ export class Caller {
           network,
           options,
           (...news) => this.registry.hear(...news),
-          (gateway) => {
-            if (this.#home.isBusy) this.#stutters.note(gateway, this.#known);
-          },
+          (gateway) => this.slowness.noteStutter(gateway),
         ),
     );
     this.#listedAt = network.revision;

@@ -428,12 +428,18 @@ export class Client {
   ): Promise<T | "expired"> {
     await this.#sign(sending);
     if (attempt.isOver) throw new Unsent("timeout", "the attempt is over");
-    const next = attempt.gateway.carrier.follow(sending, onProvisional !== undefined, attempt);
+    const { gateway } = attempt;
+    const next = gateway.carrier.follow(sending, onProvisional !== undefined, attempt);
+    gateway.stopwatch.start(attempt, sending);
+    this.#caller.slowness.check();
+    const isFirstCopy = sending.copies === 1;
     let coming: ReturnType<typeof next> | undefined;
     const peek = () => (coming ??= next());
     for (let saved: Place | undefined; ;) {
       const report = await peek();
       coming = undefined;
+      gateway.stopwatch.stop(attempt);
+      this.#caller.slowness.check();
       attempt.heard(report.kind !== "ending" || report.claim.outcomes.length > 0);
       sending.noteHandover(); // whatever error ends this attempt
       let news: News;
@@ -441,6 +447,8 @@ export class Client {
         const outcome = await this.#endings.verify(attempt, submission, report);
         sending.settle(outcome?.committed);
         if (!outcome) return "expired";
+        if (outcome.committed) gateway.stopwatch.noteCommit(attempt.began);
+        if (outcome.committed && isFirstCopy) this.#caller.slowness.noteCommit(gateway, sending);
         news = { place: placeOfAll(outcome, submission), outcome };
       } else if (report.kind === "saved") {
         if (saved) continue;

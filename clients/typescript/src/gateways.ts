@@ -7,6 +7,7 @@ import { RegistryService } from "./gen/harborline/v1/registry_pb.js";
 import type { Network } from "./network.js";
 import type { ClientOptions } from "./options.js";
 import { isOutage, Pauses } from "./overload.js";
+import { Stopwatch } from "./stopwatch.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { Stream } from "./stream/stream.js";
 import { defaultTransport } from "./transport.js";
@@ -19,6 +20,7 @@ export class Gateway {
   readonly rpc: Client<typeof GatewayService>;
   readonly registry: Client<typeof RegistryService>;
   readonly carrier: Carrier;
+  readonly stopwatch: Stopwatch;
   readonly pauses = new Pauses();
   /** Each is called once, if the gateway falls silent or is left. */
   readonly awaitingSilence = new Set<() => void>();
@@ -46,6 +48,7 @@ export class Gateway {
       changed: changed.bind(undefined, this),
     };
     this.carrier = options.transport ? calls : new Stream(url, options.apiKey, events, calls);
+    this.stopwatch = new Stopwatch(this.carrier);
   }
 
   hear(): void {
@@ -101,7 +104,7 @@ export class Gateway {
     this.#blamedUntil = this.#avoidUntil;
   }
 
-  /** Reports whether it is avoided for an error or a stutter of its own, and not only for being slow. */
+  /** Reports whether it is avoided for an error of its own or by comparison with others, and not only for being outrun. */
   isBlamed(now: number): boolean {
     return now < Math.max(this.#blamedUntil, this.#leftUntil);
   }

@@ -103,6 +103,7 @@ export class Attempt implements Life {
     if (this.#over) return;
     this.#over = true;
     this.gateway.awaitingSilence.delete(this.silent);
+    this.gateway.stopwatch.drop(this);
     this.#control?.abort();
     this.#cancel?.();
   }
@@ -451,6 +452,7 @@ class Pursuit<T> implements Member {
     attempt.ahead = this.#turn?.attemptsAhead(gateway) ?? [];
     attempt.waits = () => {
       attempt.waits = () => undefined;
+      gateway.stopwatch.drop(attempt);
       if (this.#open.at(-1) === attempt && this.#impatient && !told) this.#schedule(longestQueueMs + patienceMs, true);
     };
     this.#open.push(attempt);

@@ -78,7 +78,7 @@ export function bridge(socket: WebSocket, network: Network, rpc: Client<typeof G
   });
 }
 
-function newsOf(tag: number, progress: Progress): Partial<frames.Reply> {
+export function newsOf(tag: number, progress: Progress): Partial<frames.Reply> {
   if (progress.stage !== Stage.FINAL && progress.stage !== Stage.EXPIRED) {
     return { saved: [{ place: placeOf(progress.place), tags: [tag] }] };
   }
