@@ -115,7 +115,12 @@ func (a *approval) open(in *Invocation, name string, until progress) error {
 		return nil
 	}
 	err := (&bequest{in: in, chain: id, source: chain.Options.KeysFrom, until: until}).send(a)
-	if err != nil {
+	// A chain is shed while it has calls that no executor has run, such as the keys that an earlier command sent. That is no failure
+	// of the registration. Saved calls can still be refused, so the owner has the same thing to look out for either way.
+	if until == untilSaved && (err == nil || client.CodeOf(err) == client.CodeChainLagging) {
+		in.note("If %s refuses calls as %s once its executors run, do: harborline chain inherit %[1]s", name, app.ErrClosed.Code)
+		return nil
+	} else if err != nil {
 		in.note("%s is registered, but may take no calls yet, since its accounts' keys have not all been sent. Once its executors run, do:\n"+
 			"  harborline chain inherit %[1]s", name)
 	}

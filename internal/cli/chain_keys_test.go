@@ -5,8 +5,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -248,4 +250,18 @@ func TestALongListOfKeysIsSentBeforeTheExecutorsRun(t *testing.T) {
 	f.run(0, f.registration("later", ""), "payments: 1001")
 	require.Equal(t, []string{"owner bob"}, f.firstKeys("later"))
 	f.run(0, "chain inherit later", "had on later: 1001.")
+}
+
+func TestARegistrationIsSubmittedAgainWhileItsExecutorsHaveYetToStart(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "account replace bob --from alice")
+	f.run(0, f.registration("later", "--out later.change"))
+	f.run(0, "chain submit later.change")
+	require.Eventually(t, func() bool {
+		status, err := f.client.Status(f.Context())
+		return err == nil && slices.ContainsFunc(status.Chains, func(c client.ChainStatus) bool { return c.Lagging })
+	}, time.Minute, 50*time.Millisecond)
+
+	f.run(0, "chain submit later.change", "chain inherit later")
+	require.Equal(t, []string{"owner bob"}, f.firstKeys("later"))
 }
