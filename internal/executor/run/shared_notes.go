@@ -75,7 +75,16 @@ func OpenSharedNotes(cfg node.Config) (s *SharedNotes, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	if s.earlier != nil && !mayBeLost(cfg.Network, s.earlier) { // or the notes of a chain that lags would replace the proof
+		s.finalization = s.earlier
+	}
 	return s, nil
+}
+
+// mayBeLost is true for a finalization that could outrank those of the present log without being one of them. A log that a recovery
+// has cut may have reached the same epoch, or a later one.
+func mayBeLost(n *wire.Network, d *wire.Decision) bool {
+	return d.Ballot.View.Epoch() >= n.Epoch() && n.Sequencers().Verify(d.Ballot.Digest(n), d.Votes) != nil
 }
 
 func (s *SharedNotes) read(place int) error {

@@ -132,6 +132,36 @@ func TestAFinalizationOutlastsAPowerCutWithItsNote(t *testing.T) {
 	}
 }
 
+func TestALaggingChainsNotesKeepALaterFinalization(t *testing.T) {
+	for name, lost := range map[string]bool{"of this log": false, "of a lost log": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNoter(t, 1)
+			finalize := func(network *wire.Network, view wire.View) *wire.Decision {
+				final := sim.Final(network, wire.BlockHeader{Slot: wire.Slot(view), View: view})
+				return final.Finality.Decision(&final.Header)
+			}
+			noteAndRestart := func(chain wire.ChainID, d *wire.Decision) {
+				for range 2 { // which replaces both files
+					n.notes.PutFinalization(d)
+					n.notes.Put(chain, []byte{1}, func(err error) { require.NoError(t, err) })
+					n.notes.Flush()
+					n.world.Run(time.Second)
+				}
+				n.Crash()
+				require.NoError(t, n.Start())
+			}
+			later, lagging := finalize(n.cfg.Network, 9), finalize(n.cfg.Network, 5)
+			want := later
+			if lost { // its votes are for another era's digest
+				later.Votes, want = lagging.Votes, lagging
+			}
+			noteAndRestart(1, later)
+			noteAndRestart(2, lagging)
+			require.Equal(t, want, n.notes.Finalization())
+		})
+	}
+}
+
 func FuzzSharedNotesOpenWhateverTheirFilesHold(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 1, 0})
 	f.Add([]byte{1, 0xff, 0xff, 0xff, 0xff})
