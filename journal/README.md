@@ -107,6 +107,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [One paced stream to each gateway](client-stream.md)
 - [When the client leaves a gateway](client-failover.md) (partly replaced by [one way to try again](spares.md))
 - [One kind of spare, and gateways that stutter](spares.md)
+- [Leaving a slow gateway](slow-gateways.md)
 - [A sender's order as one state machine](order-as-one-state-machine.md), and [in TypeScript](order-in-typescript.md)
 - [Reaching a gateway from ordinary places](reaching-a-gateway.md)
 - [Observers](observers.md)

@@ -251,6 +251,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Callers without a key shut out those with one](keyless-callers-shut-keys-out.md)
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
+- [A lagging chain's notes replaced the proof of a later slot](lagging-chain-replaced-the-proof.md)
 - [A proof of expiry could pass its limit](lapse-too-large.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [One caller's large legs delayed all others'](large-legs-share-one-room.md)
