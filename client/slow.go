@@ -19,7 +19,7 @@ const (
 	// A gateway stutters if it is silent for stutterAfter beyond its heartbeat and two round trips.
 	stutterAfter = 20 * time.Millisecond
 	// A client leaves one gateway in stutterOneIn for stuttering, since a pause that many share is no reason to move. Lag is
-	// relative to the others, so it leaves up to half for that.
+	// relative to the others, so with those that lag it leaves up to half.
 	stutterOneIn, lagOneIn = 4, 2
 	// More than mostMoved requests at one gateway are a backlog, which another would not get through sooner.
 	mostMoved = 4096
@@ -77,7 +77,7 @@ func (d *dispatcher) judgeSlowness(now time.Duration) {
 		return d.mayShift && without <= max(len(f.usual())/oneIn, min(len(f.usual())-1, 1))
 	}
 	for _, l := range f.links {
-		if l.leftUntil = 0; hasRoom(lost+lagging+slow, stutterOneIn) {
+		if l.leftUntil = 0; hasRoom(lost+slow, stutterOneIn) && hasRoom(lost+lagging+slow, lagOneIn) {
 			l.leftUntil = max(l.lagsUntil, l.stuttersUntil)
 		} else if allStutter := now < l.stuttersUntil && lost+lagging+slow >= len(f.usual()); hasRoom(lost+lagging, lagOneIn) && !allStutter {
 			l.leftUntil = l.lagsUntil

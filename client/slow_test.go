@@ -25,6 +25,7 @@ type slowScenario struct {
 	Gateways, Signers, Lasts int
 	Chains                   []int
 	Far                      struct{ Gateway, Trip int }
+	Pause                    struct{ Gateway, From, Until int }
 	Faults                   []struct {
 		At                                      []int
 		From, Until, Every, Over, Saved, Proven int
@@ -106,6 +107,7 @@ func (w *slowWorld) play() (calls []*slowCall) {
 	w.began = time.Now()
 	var open sync.WaitGroup
 	for i := range w.Lasts / 10 {
+		gateways[w.Pause.Gateway].frozen.Store(10*i >= w.Pause.From && 10*i < w.Pause.Until)
 		chain, signer := fmt.Sprint("chain-", w.Chains[i%len(w.Chains)]), i%cmp.Or(w.Signers, 101)
 		s, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: chain, Method: "call"}}}, client.NewKey(client.Seed{9, byte(signer)}))
 		require.NoError(t, err)

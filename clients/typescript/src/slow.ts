@@ -9,7 +9,7 @@ import { longestTimingMs, timedBytes } from "./stopwatch.js";
 
 /** How long evidence counts. That grows for a gateway that lags again soon, since it may be quick only while it has no load. */
 const [leastPenaltyMs, mostPenaltyMs] = [5_000, 80_000];
-/** A client leaves one gateway in four for stuttering, since a pause that many share is no reason to move, and up to half for lag. */
+/** A client leaves one gateway in four for stuttering, since a pause that many share is no reason to move, and up to half in all. */
 const [stutterOneIn, lagOneIn] = [4, 2];
 /** Gateways are judged as submissions come and go, but no more often than this. */
 const checkEveryMs = 10;
@@ -107,7 +107,7 @@ export class Slowness {
       const { stuttersUntil, lagsUntil } = this.#of(gateway);
       const allStutter = now < stuttersUntil && slow === gateways.length;
       let until = hasRoom(lagging, lagOneIn) && !allStutter ? lagsUntil : 0;
-      if (hasRoom(slow, stutterOneIn)) until = this.#slowUntil(gateway);
+      if (hasRoom(slow - lagging, stutterOneIn) && hasRoom(slow, lagOneIn)) until = this.#slowUntil(gateway);
       gateway.leave(until > now ? until : 0);
     }
   }

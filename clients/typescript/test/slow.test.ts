@@ -23,6 +23,7 @@ interface Scenario {
   signers?: number;
   lasts: number;
   far?: object;
+  pause?: { gateway: number; from: number; until: number };
   faults?: {
     at: number[];
     from: number;
@@ -58,7 +59,12 @@ async function play(t: TestContext, scenario: Scenario): Promise<Call[]> {
   const finalHeader = fake.finalHeader(9);
   const connect: typeof platform.connect = (url, _protocols, events) => {
     const at = Number(/gateway-(\d)/.exec(url)?.[1]);
-    const reply = (news: Partial<frames.Reply>) => events.received(replyWith({ finalHeader, ...news }));
+    const reply = (news: Partial<frames.Reply>) => {
+      const [{ pause }, now] = [scenario, Date.now() - began];
+      if (pause?.gateway === at && now >= pause.from && now < pause.until)
+        setTimeout(() => reply(news), pause.until - now);
+      else events.received(replyWith({ finalHeader, ...news }));
+    };
     let [count, unsaved, lastDue] = [0, 0, 0];
     // It saves submissions in the order of their arrival, as a gateway does.
     const take = async (tag: number, header: wire.Header) => {
