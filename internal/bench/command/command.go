@@ -67,8 +67,8 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 				cmd.SilenceErrors, err = runWithEVM(cmd.Context())
 				return err
 			}
-			if options.Genesis == "" && w.Isolates() {
-				if ran, err := fault.RunInNamespace(cmd.Context()); ran || err != nil {
+			if delays := w.Does(workload.Delay); options.Genesis == "" && (delays || w.Does(workload.Isolate)) {
+				if ran, err := fault.RunInNamespace(cmd.Context(), delays); ran || err != nil {
 					cmd.SilenceErrors = ran // it has said why it failed
 					return err
 				}

@@ -24,14 +24,18 @@ type action struct {
 // beginning does a fault and confirms it. It returns undo even with an error. Once ctx has ended, undo starts no node.
 type beginning func(ctx context.Context, victims []*victim) (undo func() error, err error)
 
-func (in *Injector) action(do workload.Action) action {
-	switch do {
+func (in *Injector) action(f workload.Fault) action {
+	switch f.Do {
 	case workload.Pause:
 		return action{begin: together(func(_ context.Context, v *victim) (func() error, error) {
 			return v.thaw, v.freeze()
 		})}
 	case workload.Isolate:
 		return action{begin: in.firewall.isolate}
+	case workload.Delay:
+		return action{begin: together(func(ctx context.Context, v *victim) (func() error, error) {
+			return delayPackets(ctx, v.Host, f.By.Duration(), f.Loses)
+		})}
 	case workload.Slow:
 		return slow()
 	case workload.Wipe:

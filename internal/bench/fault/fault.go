@@ -60,7 +60,7 @@ func New(w *workload.Workload, net *localnet.Net, scratch string, log func(strin
 			in.victims[net.Network.Name(seat)] = in.victims[node.Name]
 		}
 	}
-	if w.Isolates() {
+	if w.Does(workload.Isolate) {
 		if err := CanIsolate(); err != nil {
 			return nil, err
 		}
@@ -143,7 +143,7 @@ func (in *Injector) sleepUntil(ctx context.Context, at time.Duration) bool {
 
 // perform takes one fault from its preparation to its end. It calls lasting if the fault has no end of its own.
 func (in *Injector) perform(ctx context.Context, f workload.Fault, lasting func()) error {
-	action := in.action(f.Do)
+	action := in.action(f)
 	if !in.sleepUntil(ctx, max(f.At.Duration()-action.lead, 0)) {
 		return nil
 	}

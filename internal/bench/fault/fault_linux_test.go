@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 		mockNode(os.Args[3])
 	}
 	// If the system refuses this too, the tests of isolation say so and are skipped.
-	if ran, err := RunInNamespace(context.Background()); ran && err != nil {
+	if ran, err := RunInNamespace(context.Background(), false); ran && err != nil {
 		os.Exit(1)
 	} else if !ran {
 		os.Exit(m.Run())

@@ -18,12 +18,16 @@ const namespaceMark = "HARBORLINE_BENCH_NAMESPACE"
 // It runs the program again, as the same user, in a user and network namespace of its own, where it has that
 // capability over a private loopback and nothing else. It reports whether it did so; the error is then that of
 // the run. If it did not, and there is no error, the caller can isolate nodes itself.
-func RunInNamespace(ctx context.Context) (ran bool, err error) {
+//
+// A program that is to delay packets changes routes, so it always gets a namespace.
+func RunInNamespace(ctx context.Context, delays bool) (ran bool, err error) {
 	if os.Getenv(namespaceMark) != "" {
 		return false, errors.Join(raiseLoopback(), CanIsolate())
 	}
 	refusal := CanIsolate()
-	if !errors.Is(refusal, unix.EPERM) {
+	if delays {
+		refusal = errors.New("the delay fault would change this system's routes")
+	} else if !errors.Is(refusal, unix.EPERM) {
 		return false, refusal
 	}
 	program, err := os.Executable()

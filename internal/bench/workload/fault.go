@@ -16,12 +16,13 @@ const (
 	Kill    Action = "kill"
 	Pause   Action = "pause"
 	Isolate Action = "isolate"
+	Delay   Action = "delay"
 	Slow    Action = "slow"
 	Wipe    Action = "wipe"
 	Rewind  Action = "rewind"
 )
 
-var actions = []Action{Kill, Pause, Isolate, Slow, Wipe, Rewind}
+var actions = []Action{Kill, Pause, Isolate, Delay, Slow, Wipe, Rewind}
 
 // Leader names whichever live sequencer leads when a fault begins.
 const Leader = "sequencer:leader"
@@ -32,6 +33,9 @@ type Fault struct {
 	Do    Action   `toml:"do"`
 	Nodes []string `toml:"nodes"`
 	Lasts *Seconds `toml:"lasts"` // nil if it is never undone
+	// A delay holds each packet that a node sends for By, and loses the share Loses of them.
+	By    Seconds `toml:"by"`
+	Loses float64 `toml:"loses"`
 }
 
 // Nodes names every node of the workload's network.
@@ -79,6 +83,12 @@ func (w *Workload) checkFault(f Fault) error {
 	if f.Lasts != nil {
 		p.need(*f.Lasts >= 0 && *f.Lasts <= maxSeconds, "lasts", *f.Lasts, "0 seconds or more, or leave it out")
 	}
+	if f.Do == Delay {
+		p.need(f.By >= 0 && f.By <= 10 && (f.By > 0 || f.Loses > 0), "by", f.By, "0 to 10 seconds, and more than 0 unless it loses packets")
+		p.need(f.Loses >= 0 && f.Loses <= 1, "loses", f.Loses, "a share from 0 to 1")
+	} else {
+		p.need(f.By == 0 && f.Loses == 0, "do", f.Do, "delay, if the fault has by or loses")
+	}
 	p.need(len(f.Nodes) > 0, "nodes", f.Nodes, "at least one node")
 	for _, name := range f.Nodes {
 		p.need(name == Leader || len(w.Select(name)) > 0, "nodes", name,
@@ -87,7 +97,7 @@ func (w *Workload) checkFault(f Fault) error {
 	return errors.Join(p...)
 }
 
-// Isolates reports whether any fault cuts a node off.
-func (w *Workload) Isolates() bool {
-	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == Isolate })
+// Does reports whether any fault has an action.
+func (w *Workload) Does(do Action) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == do })
 }
