@@ -22,6 +22,8 @@ type Status struct {
 	// Connections counts those of the gateway's clients. Full says why it turns new ones away, or is nil.
 	Connections, ConnectionLimit int
 	Full                         *Error
+	// SlowCertificates is how long storage has lately taken to sign for its batches, if that is too long.
+	SlowCertificates time.Duration
 	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
 	Clock, Received time.Time
 }
@@ -69,7 +71,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 	s := &Status{
 		Gateway: gateway, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
 		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
-		Received: time.Now(), Zone: reply.GetZone(),
+		Received: time.Now(), Zone: reply.GetZone(), SlowCertificates: time.Duration(reply.GetSlowCertificatesMs()) * time.Millisecond,
 	}
 	if s.Clock = s.Received; reply.GetClock() != nil {
 		s.Clock = reply.GetClock().AsTime()

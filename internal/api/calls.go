@@ -249,6 +249,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
 		Clock: timestamppb.Now(), Connections: uint32(s.guard.Connections()), ConnectionLimit: uint32(s.guard.Room().Connections),
 	}
+	reply.SlowCertificatesMs = uint32(status.SlowCertificates.Milliseconds())
 	no := access.Refusal(ctx) // the last places are kept for other addresses
 	if no == nil || no.Code != refusal.Overloaded {
 		no = s.guard.Full()

@@ -124,3 +124,28 @@ func TestANodeThatIsDownSlowsOnlyTheFirstStatus(t *testing.T) {
 	silent, _ := w.silent()
 	require.Empty(t, silent, "its old silence is not held against it")
 }
+
+func TestAGatewaySaysWhileItsCertificatesAreSlow(t *testing.T) {
+	w := newWorld(t)
+	said := func() time.Duration {
+		w.commits(5*time.Second, w.stream(3*time.Second, 50*time.Millisecond, add(1))...)
+		return w.status().SlowCertificates
+	}
+	require.Zero(t, said())
+
+	slow := true
+	for _, id := range w.Network.Storage().Nodes {
+		var stall func()
+		stall = func() {
+			if w.Node(id).Resume(); slow {
+				w.After(time.Millisecond, w.Node(id).Pause)
+				w.After(300*time.Millisecond, stall)
+			}
+		}
+		stall()
+	}
+	require.Greater(t, said(), 100*time.Millisecond)
+
+	slow = false
+	require.Zero(t, said())
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/display"
@@ -96,10 +97,21 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	return v
 }
 
-// checkGateways names those that answer, and yet take no submissions or no new clients.
+// checkGateways names those that answer, and yet take no submissions or no new clients, or are slow.
 func (v *Report) checkGateways(n *client.Network, statuses []*client.Status) {
 	v.checkRefusals(n, statuses, "All submissions", func(s *client.Status) *client.Error { return s.Closed })
 	v.checkRefusals(n, statuses, "New clients", func(s *client.Status) *client.Error { return s.Full })
+	var slow []string
+	var longest time.Duration
+	for i, s := range statuses {
+		if s != nil && s.SlowCertificates > 0 {
+			slow, longest = append(slow, n.Name(n.Gateways().Nodes[i])), max(longest, s.SlowCertificates)
+		}
+	}
+	if len(slow) > 0 {
+		v.Warn("Saving is slow at %s: storage takes up to %v to sign for a batch. Check the processors there and the links to storage, "+
+			"or storage itself if all gateways are slow.", display.SomeOf(slow), longest)
+	}
 }
 
 // checkRefusals only warns while some gateway does not refuse.

@@ -33,6 +33,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 		{each(func(s *client.Status) { s.Received = s.Received.Add(-time.Hour) }), true, "machine's clock is 1h0m0s behind"},
 		{func(all statuses) { all[1].Clock = all[1].Clock.Add(-time.Hour) }, true, "clock of gateway:1 is 1h0m0s behind"},
 		{each(func(s *client.Status) { s.Clock = s.Clock.Add(time.Hour) }), false, "clock of gateway:0 is 1h0m0s ahead"},
+		{func(all statuses) { all[1].SlowCertificates = 205 * time.Millisecond }, true, "slow at gateway:1: storage takes up to 205ms"},
 		{func(all statuses) { all[0].Closed = full }, true, "refused by gateway:0: the disks are full"},
 		{each(func(s *client.Status) { s.Closed = full }), false, "refused by gateway:0, gateway:1: the disks are full"},
 		{func(all statuses) { all[0].Nodes[0].Answering = false }, true, "gateway:0 does not hear from"},

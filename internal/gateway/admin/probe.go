@@ -38,6 +38,8 @@ type Status struct {
 	InFlight int // submissions accepted and not yet final
 	Chains   []ChainStatus
 	Nodes    []NodeStatus // sequencers, storage nodes and executors
+	// SlowCertificates is how long storage has lately taken to sign for a batch, if that is too long.
+	SlowCertificates time.Duration
 }
 
 // ChainStatus says how well a chain keeps up.

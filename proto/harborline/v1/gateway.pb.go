@@ -2871,9 +2871,11 @@ type StatusResponse struct {
 	Connections     uint32 `protobuf:"varint,20,opt,name=connections,proto3" json:"connections,omitempty"`
 	ConnectionLimit uint32 `protobuf:"varint,21,opt,name=connection_limit,json=connectionLimit,proto3" json:"connection_limit,omitempty"`
 	// Why it now turns new connections away, if it does.
-	Full          *Refusal `protobuf:"bytes,22,opt,name=full,proto3" json:"full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Full *Refusal `protobuf:"bytes,22,opt,name=full,proto3" json:"full,omitempty"`
+	// How long storage has lately taken to sign for its batches, if that is too long. Otherwise zero.
+	SlowCertificatesMs uint32 `protobuf:"varint,23,opt,name=slow_certificates_ms,json=slowCertificatesMs,proto3" json:"slow_certificates_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3009,6 +3011,13 @@ func (x *StatusResponse) GetFull() *Refusal {
 		return x.Full
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetSlowCertificatesMs() uint32 {
+	if x != nil {
+		return x.SlowCertificatesMs
+	}
+	return 0
 }
 
 // StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -4038,7 +4047,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
 	"\vbackfilling\x18\a \x01(\bR\vbackfilling\x12.\n" +
 	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\x12\x12\n" +
-	"\x04zone\x18\t \x01(\tR\x04zone\"\xbf\x04\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\"\xf1\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -4056,7 +4065,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04zone\x18\f \x01(\tR\x04zone\x12 \n" +
 	"\vconnections\x18\x14 \x01(\rR\vconnections\x12)\n" +
 	"\x10connection_limit\x18\x15 \x01(\rR\x0fconnectionLimit\x12*\n" +
-	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04fullB\a\n" +
+	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04full\x120\n" +
+	"\x14slow_certificates_ms\x18\x17 \x01(\rR\x12slowCertificatesMsB\a\n" +
 	"\x05_seat\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
