@@ -88,4 +88,4 @@ We then tried, in a scratch copy, sending a signer's next call to the gateway th
 | as built, three runs | 129, 94, 112 | 234, 178, 176 |
 | a signer stays with one gateway, two runs | 20, 15 | 55, 33 |
 
-So about 8% of the bundles wait for one more saving, which is well inside their p99. The change is not built. It takes busy signers' calls away from their chains' usual gateways, so batches get more sections, and four chains on a loaded machine can show neither that cost nor the gain in latency.
+So about 8% of the bundles wait for one more saving, which is well inside their p99. The change was [timed later](slow-gateways.md#keeping-a-signer-at-one-gateway), and not taken. It takes busy signers' calls away from their chains' usual gateways, so batches get more sections, and four chains on a loaded machine can show neither that cost nor the gain in latency.

@@ -41,4 +41,28 @@ heartbeat, the requests moved, and a gateway without requests was not listened t
 With one of four gateways 200 ms late to storage, at 1,000 a second on four busy cores, the p99 was 77 ms in the first 5 s of the fault, and 65, 62 and 58 ms after that.
 The 5 s before it had 112 ms, with the start. That is one run. `clients/slow.json` holds both clients to the same scenarios in simulated time.
 
+These are bundles' p99 in ms, at 15,000 a second on 32 cores, in three runs. The benchmark's `delay` fault sends a node's packets through a TUN device, since the kernel had no netem.
+
+| one gateway of four | calm | the first 2 s | after that |
+|---|---|---|---|
+| has all its packets 200 ms late, for 8 s (`slow-gateway`) | 92, 80, 74 | 115, 80, 79 | 76, 74, 72 |
+| loses 5% of its packets, just after that | the same | 115, 113, 85 | 77, 74, 84 |
+| pauses for 20 ms in every 60 | 79, 72, 72 | 103, 101, 99 | 76, 76, 77 |
+| then for 50 ms in every 150 | the same | | 77, 73, 91 |
+
+**Timing was not shown to gain in those rows.** A client that timed nothing did as well when the delay lasted only 5 s (73, 73, 71 after the first 2 s), and under loss (75, 76, 76).
+Both faults make silences, and one keeps a client away for 5 s. It was not run against the longer delay or the pauses. The gain that was seen is for a gateway that is late and never silent.
+
+**A second wrong guess.** At first a gateway that lagged used up the allowance for stutters. The lossy gateway's first 2 s then had 158, 178 and 156 ms, against 80, 97 and 83 without
+any timing. The two now count apart, up to half of the gateways in all. The 85 to 115 above is still somewhat worse, perhaps since two gateways then carry all the load.
+
+At `peak`, cut to 10 s, the p99 was 107, 106 and 81 with timing, and 216, 94 and 81 without. The host kept the processors waiting in the first run of each. That shows no cost, but could hide one of 10 ms.
+
+**A gateway says when its certificates are slow,** since clients that leave it would hide the fault from its operator. That is a mean of 100 ms more than twice the distance, and `status` warns of it. Clients do not use it.
+
+## Keeping a signer at one gateway
+
+[About 8% of bundles wait](order-as-one-state-machine.md#bundles-that-wait-in-their-client) because their signer has unsaved calls at two gateways. The commit "Try keeping a signer at the gateway of its last unsaved call"
+was timed at `peak`: a p99 of 114, 79 and 187, against 107, 106 and 81. The host was disturbed in the first pair. That is no win, so it was taken out. Longer runs on a quiet machine could still find one.
+
 **Limits.** Light clients compare nothing. A client that sends only bundles has no probes, and returns on the timer. A gateway that calls everything queued is not timed.
