@@ -9,3 +9,16 @@ They now take their versions from `pinned.Versions`. No sum of version 5 changed
 With sums, a commit's diff lists the stories that it changes.
 
 **The ledger's sum for version 5 now comes from recorded blocks,** which release 0.5.0 built. This program builds no block under version 5 but the switch. The recorded blocks give the sum that was pinned.
+
+## What the first changes cost at peak
+
+`peak.toml`, whole, in turn with 9e40df52, at 234776ac. That has the rebuilt order of senders, the proof in executors' notes, the tail, errands and zones. Every valid bundle committed in all six runs.
+
+| | 9e40df52 | 234776ac |
+|---|---|---|
+| bundle p99, ms | 224, 107, 102 | 372, 88, 194 |
+| bundle p50 | 67, 57, 55 | 70, 55, 61 |
+| cores of all nodes | 15.3, 14.8, 14.6 | 15.6, 15.0, 14.9 |
+| seconds that the cores waited for the host | 219, 49, 35 | 247, 27, 43 |
+
+The host was busy throughout, so the p99 shows little. But it was worse in two pairs of three, and each pair took 1 to 2% more cores, all in the executors. The tail's writes are the first suspect.
