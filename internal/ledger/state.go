@@ -17,8 +17,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// stateVersion 1 had no credit for verdicts, and no marks.
-const stateVersion = 2
+// stateVersion 1 had no credit for verdicts, and no marks. Version 2 has no credit for withdrawals.
+const stateVersion = 3
 
 // State is all that the rules remember after a block. It never changes once made, and its size does not depend on
 // the length of the log.
@@ -140,7 +140,7 @@ func (s *State) laneCount(gateway uint8) (count int) {
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	version := uint8(stateVersion)
+	version := s.topics.version()
 	c.VersionUpTo(&version, stateVersion)
 	codec.Uint(c, &s.Slot)
 	codec.Uint(c, &s.View)
