@@ -14,9 +14,12 @@ import (
 // catchUpPages is how many pages may wait for the disk before catching up pauses.
 const catchUpPages = 16
 
-// With one page in each round trip, a node that is over farTrip away may never catch up. So an answer to it waits up to readOnFor
-// for further pages to be read.
-const farTrip, readOnFor = 20 * time.Millisecond, 50 * time.Millisecond
+// Trains fill a page in a third of a second, so a node that got one in each answer might never catch up. An answer therefore
+// waits up to readOnFor for further pages to be read.
+const readOnFor = 50 * time.Millisecond
+
+// farTrip is the round trip from which an idle line is slow to get up to speed.
+const farTrip = 20 * time.Millisecond
 
 // history passes slots between sequencers: to one that is behind, or lacks pages.
 type history struct {
@@ -66,10 +69,7 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 				return
 			}
 		}
-		if h.cfg.RoundTrip(to) <= farTrip {
-			add(h.store.held(slot))
-			return
-		} else if first {
+		if first {
 			h.cfg.After(readOnFor, send)
 		}
 		h.store.onward(to, slot, add)
@@ -138,6 +138,13 @@ func (h *history) receive(from wire.NodeID, m *wire.History) {
 	} else if slots := slotsAfter(h.store.state, m.Slots); len(slots) > 0 {
 		if h.ahead.answered(&h.cfg, from) {
 			h.adopting = h.cfg.Now()
+		}
+		// A log that lacks a hand-over which the registry has goes on with the old committee. Its first such slot stops the node.
+		if at := slices.IndexFunc(slots, func(f wire.FinalBlock) bool { return h.cfg.Network.Contradicts(&f.Block.Header) }); at > 0 {
+			slots = slots[:at]
+		} else if at == 0 && slots[0].Verify(h.store.state.Registry()) == nil {
+			h.engine.Adopt(slots[:1])
+			return
 		}
 		h.verify(from, slots, func() {
 			h.metrics.fetchedSlots.Add(float64(len(slots)))

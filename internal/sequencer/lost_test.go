@@ -157,8 +157,9 @@ func TestASequencerGivesUpNoSlotThatIsYetToCome(t *testing.T) {
 func TestASequencerIsUnreadyUntilItHasTheSlotsThatAreNoLongerGivenUp(t *testing.T) {
 	t.Parallel()
 	c := aged(t, 4)
+	c.await(time.Minute, "more pages", func() bool { return c.gateway.follower.Head() > 12*64 })
 	victim := c.sequencers[0]
-	victim.LostSlots = spans.Set[wire.Slot]{{After: 64, Until: 4 * 64}}
+	victim.LostSlots = spans.Set[wire.Slot]{{After: 5 * 64, Until: 8 * 64}} // past what it reads before it leaps
 	c.empty(victim)
 	c.awaitReady()
 	victim.LostSlots = nil
