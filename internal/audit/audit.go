@@ -129,7 +129,7 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 	}
 	for i := range o.Slice.Batches {
 		b, invalid := &o.Slice.Batches[i], 0
-		if err = checkCertificate(a.source.Network(), b); err == nil && a.source.Network().GivenUp(slot, b.Header.Coding.Group, b.Root) != 0 {
+		if err = checkCertificate(a.source.Network(), slot, b); err == nil && a.source.Network().GivenUp(slot, b.Header.Coding.Group, b.Root) != 0 {
 			a.update(func(r *Report) { r.GivenUp++ })
 			continue
 		} else if err == nil {
@@ -148,9 +148,10 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 
 type unproven struct{ error }
 
-func checkCertificate(n *wire.Network, b *wire.OrderedBatch) error {
+// checkCertificate takes the word of the sequencers' quorum for a batch that was proposed on a hint, and so lists no signers.
+func checkCertificate(n *wire.Network, slot wire.Slot, b *wire.OrderedBatch) error {
 	quorum := n.GroupThresholds(int(b.Header.Coding.Shards)).Quorum
-	if signers := len(slices.Compact(slices.Sorted(slices.Values(b.Signers)))); signers < quorum {
+	if signers := len(slices.Compact(slices.Sorted(slices.Values(b.Signers)))); signers < quorum && (signers > 0 || !n.RulesAt(slot).Since6()) {
 		return unproven{fmt.Errorf("its certificate has %d storage nodes, and needs %d", signers, quorum)}
 	}
 	if b.Header.Root() != b.Root {

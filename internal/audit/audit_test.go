@@ -79,6 +79,6 @@ func TestAnAuditThatEndsEarlyIsNotSound(t *testing.T) {
 func TestACertificateNeedsTheNetworksOwnQuorum(t *testing.T) {
 	header := wire.BatchHeader{Coding: wire.Coding{Needed: 4, Shards: 12}}
 	b := &wire.OrderedBatch{Root: header.Root(), Header: header, Signers: []uint8{0, 1, 2, 3, 4, 5, 6, 7}}
-	require.NoError(t, checkCertificate(sim.InThreeZones(), b))
-	require.ErrorContains(t, checkCertificate(sim.NewNetwork(sim.FullShape), b), "needs 9")
+	require.NoError(t, checkCertificate(sim.InThreeZones(), 1, b))
+	require.ErrorContains(t, checkCertificate(sim.NewNetwork(sim.FullShape), 1, b), "needs 9")
 }

@@ -58,10 +58,8 @@ type Options struct {
 	Out      string   // takes the logs and profiles
 	KeepLogs bool     // also of a run that passes
 	Profiles []string // nodes or groups, "generator" or "machine", whose CPU is profiled during the load
-	// SlotMicros, BatchSlots and RunAhead, if set, go into its topology.
+	// SlotMicros, if set, goes into its topology.
 	SlotMicros uint32
-	BatchSlots uint8
-	RunAhead   string
 	// SharedGroups is as in a Fleet.
 	SharedGroups uint8
 	// NewEVM is needed if the workload has EVM chains.

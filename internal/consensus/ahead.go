@@ -6,23 +6,21 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A view takes a round trip. Where that is more than a slot interval, whatever waits for the next block would wait
-// for up to a round trip, and a bundle does so three times. Terms, and votes cast ahead, keep slots an interval apart.
+// A view takes two rounds of votes, and a bundle needs three blocks. So neither leaders nor voters wait for a view to end.
 //
 // A sequencer votes for a block as soon as it has voted for its parent in the view before, without waiting for that
 // to be notarized. If the block is notarized, each honest member of its quorum either saw the parent notarized or
 // voted for it. Any other quorum shares such a member, so no rival of the parent is notarized, and by the same
 // step no rival of any ancestor that was reached this way. That is all that Simplex needs of a notarized parent.
 
-// runAhead attends to each view that follows a block which this node has voted for, and still believes in.
+// runAhead attends to each view that follows a block which this node backs, and still believes in.
 func (e *Engine) runAhead(now time.Time) {
 	for view := e.view; view < e.view+e.pace.depth() && !e.pace.wary(); view++ {
 		r := e.round(view)
-		vote := r.polls[wire.Notarize].own
-		if vote == nil || r.polls[wire.Nullify].own != nil {
+		if !r.backs() || r.polls[wire.Nullify].own != nil {
 			return
 		}
-		parent := e.resolve(vote.Ballot.Block)
+		parent := e.resolve(r.backed)
 		if parent == nil || (view == e.view && !e.extendsLog(parent.block.Header.Parent)) {
 			return
 		}
@@ -33,11 +31,10 @@ func (e *Engine) runAhead(now time.Time) {
 // orphaned reports whether this node voted ahead in the current view, on a parent that has since been nullified. If the
 // parent has lost to a rival, the others may still notarize a block, unless it falls to this node to propose that.
 func (e *Engine) orphaned(r *round) bool {
-	vote := r.polls[wire.Notarize].own
-	if vote == nil {
+	if !r.backs() {
 		return false
 	}
-	c := e.blocks[vote.Ballot.Block] // nil if the vote came back from a peer
+	c := e.blocks[r.backed] // nil if the vote came back from a peer
 	if e.decided(e.view-1, wire.Nullify) == nil {
 		parent := e.parent()
 		return c != nil && parent != nil && !e.extendsLog(c.block.Header.Parent) && e.pace.leaderAfter(parent, e.view) == e.cfg.Self.Index

@@ -79,9 +79,11 @@ func (e *Engine) fetchMissing(now time.Time) {
 	// us. Those votes have been sent, so they are given the time of the way and no more. The timeout would not do: this
 	// wait lengthens views, and so the timeout itself.
 	way := min(pause/4, minTimeout/4+e.pace.leaders.reach)
-	if p := &r.polls[wire.Finalize]; len(p.votes) > r.prompts && (r.polls[wire.Notarize].split(e.committee) || e.reached(now, p.grew.Add(way))) {
+	view := e.trainEnd()
+	if r, p := e.round(view), &e.round(view).polls[wire.Finalize]; len(p.votes) > r.prompts &&
+		(r.polls[wire.Notarize].split(e.committee) || e.reached(now, p.grew.Add(way))) {
 		for ; r.prompts < len(p.votes); r.prompts++ {
-			e.askViews(e.view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
+			e.askViews(view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
 		}
 	}
 	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded() || e.Halted(); stuck && e.reached(now, f.resentAt.Add(pause)) {

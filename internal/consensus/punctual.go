@@ -11,7 +11,7 @@ import (
 // lately needed. It is not blamed for missing that, and gets the whole timeout at its next turn.
 
 const (
-	// leastPatience is twice the grace at the default interval.
+	// leastPatience is twice a leader's longest wait at the default interval.
 	leastPatience = minTimeout / 3
 	// A late proposal is remembered for some latenessViews.
 	latenessViews = 16

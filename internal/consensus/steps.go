@@ -11,7 +11,7 @@ import (
 
 // steps times the way from one block to the reports on it.
 type steps struct {
-	graced, built                              prometheus.Observer
+	built                                      prometheus.Observer
 	checked, voted, notarized, final, reported prometheus.Observer
 
 	recent [16]struct {
@@ -22,10 +22,10 @@ type steps struct {
 
 func newSteps(family metric.Family) steps {
 	buckets := []float64{0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.016, 0.024, 0.032, 0.048, 0.064, 0.128, 0.256}
-	lead := family.HistogramBy("step", "lead_seconds", "How long a leader waits past its block's time, and then builds.", buckets)
+	lead := family.HistogramBy("step", "lead_seconds", "How long a leader takes to build a block.", buckets)
 	round := family.HistogramBy("step", "round_seconds", "The time from a block's arrival to each step that follows.", buckets)
 	return steps{
-		graced: lead.WithLabelValues("graced"), built: lead.WithLabelValues("built"),
+		built:   lead.WithLabelValues("built"),
 		checked: round.WithLabelValues("checked"), voted: round.WithLabelValues("voted"), notarized: round.WithLabelValues("notarized"),
 		final: round.WithLabelValues("final"), reported: round.WithLabelValues("reported"),
 	}

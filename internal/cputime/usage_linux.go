@@ -56,6 +56,9 @@ func parseUsage(stat, group string, allowed *unix.CPUSet) (u usage) {
 			} else {
 				u.busy += numbers[i]
 			}
+			if i == steal {
+				u.stolen += numbers[i]
+			}
 		}
 	}
 	u.throttled, _ = strconv.ParseUint(valueOf(group, "nr_throttled "), 10, 64) // a group without a quota has none

@@ -17,7 +17,7 @@ intr 1 2 3
 	var allowed unix.CPUSet
 	allowed.Set(1)
 	allowed.Set(12)
-	require.Equal(t, usage{busy: 63, idle: 5700, throttled: 3}, parseUsage(stat, "nr_periods 9\nnr_throttled 3\n", &allowed))
+	require.Equal(t, usage{busy: 63, idle: 5700, stolen: 5000, throttled: 3}, parseUsage(stat, "nr_periods 9\nnr_throttled 3\n", &allowed))
 	require.NotZero(t, readUsage().busy)
 }
 

@@ -15,8 +15,8 @@ import (
 // withSettings gives a core its operator's settings, and the watchdog that an executor needs to run proposed blocks.
 func withSettings(s layout.Settings, w *watchdog, start node.Start) node.Start {
 	return func(cfg node.Config) (node.Core, error) {
-		cfg.RunAhead, cfg.Watchdog = s.RunAhead, w.watch
-		cfg.BatchSlots, cfg.LostSlots = s.BatchSlots, s.LostPages()
+		cfg.Watchdog, cfg.LostSlots = w.watch, s.LostPages()
+		cfg.FinalOnly = cfg.Commons != nil // a call that loops in a proposed block would end all the chains of the process
 		if s.ConfirmedTime != nil {
 			cfg.ConfirmedTime = wire.TimeOf(*s.ConfirmedTime)
 		}

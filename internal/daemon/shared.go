@@ -113,9 +113,6 @@ func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.Node
 	folder, err := l.folder.Seat(known.Clone(), seat)
 	var role Role
 	if err == nil {
-		if folder.Settings.RunAhead == "" { // a call that loops in a proposed block ends the process
-			folder.Settings.RunAhead = node.NeverAhead
-		}
 		role, err = prepare(ctx, ctx.Done(), folder, l.roles, log)
 	}
 	if err != nil {

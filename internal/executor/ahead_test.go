@@ -37,11 +37,14 @@ type lateEnv struct {
 
 func (e lateEnv) Now() time.Time { return e.Env.Now().Add(*e.skew) }
 
-func newShownWorld(t *testing.T, when node.RunAhead) *shownWorld {
+func newShownWorld(t *testing.T, change ...func(*node.Config)) *shownWorld {
 	w := &shownWorld{world: newWorld(t, 1, 2)}
 	w.n = w.executor(1, 0)
 	w.configure = func(cfg *node.Config) {
-		cfg.RunAhead, cfg.Watchdog = when, w.watch
+		cfg.Watchdog = w.watch
+		for _, apply := range change {
+			apply(cfg)
+		}
 		cfg.Env = lateEnv{cfg.Env, &w.skew}
 	}
 	a := coins(0)
@@ -119,7 +122,7 @@ func (w *shownWorld) forge(parent *wire.BlockHeader, slice wire.Slice, at time.T
 
 func (w *shownWorld) show(p *wire.ProvenSlice) {
 	for _, from := range w.Network.Sequencers().Nodes {
-		w.n.Deliver(from, &wire.ProposedSlice{ProvenSlice: *p})
+		w.n.Deliver(from, &wire.ProposedSlice{ProvenSlice: *p, Answer: true})
 	}
 	w.Run(10 * time.Millisecond)
 }
@@ -136,7 +139,7 @@ func (w *shownWorld) verdicts() (causes []wire.Cause) {
 
 func TestAProposedSlotIsReportedAtOnceAndAnsweredOnlyWhenFinal(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	bundle, transaction, follows := w.pay(1, 2), w.pay(1), w.log.follows
 	before := w.roots(w.n)
 	w.submit(0, bundle, transaction)
@@ -165,18 +168,16 @@ func TestAProposedSlotIsReportedAtOnceAndAnsweredOnlyWhenFinal(t *testing.T) {
 	require.Zero(t, w.metric(w.n, "sections_fetched_total"))
 }
 
-func TestNothingRunsAheadInOneDataCentreByDefault(t *testing.T) {
+func TestAnExecutorThatFollowsOnlyFinalBlocksRunsNothingAhead(t *testing.T) {
 	t.Parallel()
-	for _, when := range []node.RunAhead{"", node.AutoAhead, node.NeverAhead} {
-		w := newShownWorld(t, when)
-		w.forge(w.head(), w.slice(w.pay(1, 2)), w.Now())
-		require.Empty(t, w.shares)
-	}
+	w := newShownWorld(t, func(cfg *node.Config) { cfg.FinalOnly = true })
+	w.forge(w.head(), w.slice(w.pay(1, 2)), w.Now())
+	require.Empty(t, w.shares)
 }
 
 func TestADroppedBlockLeavesNoWriteAndNoUsedID(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	const account = 5 * accounts
 	fund, spend := w.sign("pay", payment{1, account, 7}, 1), w.sign("pay", payment{account, 1, 7}, 1, 2)
 	funded := w.forge(w.head(), w.slice(fund), w.Now())
@@ -192,7 +193,7 @@ func TestADroppedBlockLeavesNoWriteAndNoUsedID(t *testing.T) {
 
 func TestAForkKnowsTheIDsThatAreUsedUp(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	old, fresh := w.pay(1, 2), w.pay(1, 2)
 	w.submit(0, old)
 	w.follow()
@@ -228,7 +229,7 @@ func TestNothingInAProposalKeepsAnExecutorFromFinalBlocks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newShownWorld(t, node.AlwaysAhead)
+			w := newShownWorld(t)
 			c.forge(w)
 			require.Empty(t, w.verdicts())
 			require.EqualValues(t, c.failures, w.metric(w.n, "ahead_failures_total"))
@@ -242,7 +243,7 @@ func TestNothingInAProposalKeepsAnExecutorFromFinalBlocks(t *testing.T) {
 
 func TestAfterAProposedCallThatNeverReturnsOnlyFinalBlocksAreFollowed(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	w.forge(w.head(), w.slice(w.sign("loop", payment{}, 1, 2)), w.Now())
 	require.True(t, w.stuck)
 
@@ -262,7 +263,7 @@ func TestAfterAProposedCallThatNeverReturnsOnlyFinalBlocksAreFollowed(t *testing
 
 func TestAProposedSliceThatIsTooLargeIsNotKept(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	slice := w.slice(w.pay(1, 2))
 	slice.Reports = []wire.Report{{Chain: 2, Verdicts: make([]wire.Verdict, follower.MaxHintBytes/len(wire.ID{}))}}
 	w.forge(w.head(), slice, w.Now())
@@ -279,7 +280,7 @@ func TestAnExecutorStartsWithoutRoomForItsSmallFiles(t *testing.T) {
 		for _, refused := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileWriteAt} {
 			t.Run(fmt.Sprint(name, refused), func(t *testing.T) {
 				t.Parallel()
-				w, path := newShownWorld(t, node.AlwaysAhead), sim.Dir+"/"+name
+				w, path := newShownWorld(t), sim.Dir+"/"+name
 				w.n.Kill()
 				require.NoError(t, w.n.Disk.FS.Remove(path))
 				refusedOnce := false

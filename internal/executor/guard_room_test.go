@@ -8,14 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 )
 
 // The mark is never synced, so a power cut can lose it.
 func TestAnExecutorStartsWithNoRoomForItsMarkAndRunsAheadOnceThereIs(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	w.n.Kill()
 	require.NoError(t, w.n.Disk.FS.Remove(sim.Dir+"/running-ahead"))
 	w.n.DiskFault = func(op errorfs.Op) error {

@@ -178,7 +178,7 @@ func TestAnExecutorThatCannotEvenRenameItsNoteAnswersOnceItCan(t *testing.T) {
 	w.requireSameRoots(1)
 }
 
-func TestAReadThatWasAskedAheadWaitsForItsSlotsNote(t *testing.T) {
+func TestAReadOfASlotThatHasRunWaitsForItsNote(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, tx := w.executor(1, 0), w.sign("pay", payment{0, 1, 5}, 1)
@@ -189,22 +189,17 @@ func TestAReadThatWasAskedAheadWaitsForItsSlotsNote(t *testing.T) {
 		}
 		return m
 	}
-	question, ahead := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}, new(wire.AskReads)
-	for slot := range wire.Slot(500) {
-		ahead.Reads = append(ahead.Reads, wire.Read{Request: uint64(slot), Slot: slot, Ahead: true, Question: question})
-	}
 	n.DiskFault = noRoomAtAll
-	w.gateway(0).Send(ahead, n.ID)
 	w.submit(0, tx)
-	w.Run(500 * time.Millisecond)
+	read := wire.Read{Slot: w.outcome(0, tx).attestation.Slot, Question: wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}}
+	w.gateway(0).Send(&wire.AskReads{Reads: []wire.Read{read}}, n.ID)
+	w.Run(300 * time.Millisecond)
 	require.Empty(t, answers)
 	n.DiskFault = nil
 	w.Run(time.Second)
 	w.Filter = nil
-	require.NotEmpty(t, answers)
-	require.Equal(t, w.outcome(0, tx).attestation.Slot, answers[0].Reading.Slot)
-	for _, a := range answers { // a heartbeat and its report have slots too
-		later := &wire.AskReads{Reads: []wire.Read{{Slot: a.Reading.Slot, Time: a.Reading.Time, Question: question}}}
-		require.Equal(t, ask[*wire.Answers](w, w.executor(1, 2), later).Answers[0].Reading, a.Reading)
-	}
+	require.Len(t, answers, 1)
+	require.Equal(t, read.Slot, answers[0].Reading.Slot)
+	read.Time = answers[0].Reading.Time
+	require.Equal(t, ask[*wire.Answers](w, w.executor(1, 2), &wire.AskReads{Reads: []wire.Read{read}}).Answers[0].Reading, answers[0].Reading)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -32,7 +31,7 @@ func TestChangedCodeCannotTakeBackAnOutcomeThatWasSignedAhead(t *testing.T) {
 }
 
 func requireSignedAheadOutlasts(t *testing.T, end func(*sim.Node)) {
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	onlyKnownHere := w.sign("slow", payment{}, 1)
 	w.submit(0, onlyKnownHere)
 	w.Run(10 * time.Millisecond)
@@ -58,7 +57,7 @@ func requireSignedAheadOutlasts(t *testing.T, end func(*sim.Node)) {
 
 func TestOutcomesOfADroppedBlockBindNoLaterProcess(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	w.forge(w.head(), w.slice(w.pay(1)), w.Now())
 	require.Len(t, w.signedAhead(), 1)
 	w.submit(0, w.pay(1), w.pay(1))
@@ -67,7 +66,7 @@ func TestOutcomesOfADroppedBlockBindNoLaterProcess(t *testing.T) {
 
 func TestAForgedBlockMayNameAnyGateway(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	slice := w.slice(w.pay(1))
 	slice.Batches[0].Header.Lane.Gateway = wire.MaxMembers - 1
 	w.forge(w.head(), slice, w.Now())
@@ -78,7 +77,7 @@ func TestAForgedBlockMayNameAnyGateway(t *testing.T) {
 // The executor learns of the amendment from a peer, before its sequencer has withdrawn the block.
 func TestABlockIsNotSignedAheadUnderAnAmendmentThatItLacks(t *testing.T) {
 	t.Parallel()
-	w := newShownWorld(t, node.AlwaysAhead)
+	w := newShownWorld(t)
 	w.forge(w.forge(w.head(), wire.Slice{}, w.Now()), w.slice(w.pay(1)), w.Now())
 	require.Len(t, w.signedAhead(), 1)
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {

@@ -26,6 +26,7 @@ const (
 type hints struct {
 	ahead    bool
 	shown    []sig.Hash // of the slots that follow the head
+	next     uint8      // who leads after the last of them
 	drops    int
 	brokenAt wire.Slot // one past the head at which the chain was last asked for anew
 }
@@ -37,6 +38,9 @@ func (f *Follower) SetAhead(ahead bool) {
 		f.renew(false)
 	}
 }
+
+// Ahead reports whether hints are asked for.
+func (f *Follower) Ahead() bool { return f.ahead }
 
 // ReceiveProposed takes a ProposedSlice message from any node.
 func (f *Follower) ReceiveProposed(from wire.NodeID, m *wire.ProposedSlice) {
@@ -62,8 +66,8 @@ func (f *Follower) ReceiveProposed(from wire.NodeID, m *wire.ProposedSlice) {
 			f.move()
 			return
 		}
-		f.shown = append(f.shown, hash)
-		f.opts.Show(p)
+		f.shown, f.next = append(f.shown, hash), m.Next
+		f.opts.Show(m)
 	}
 }
 

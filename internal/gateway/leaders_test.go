@@ -13,6 +13,9 @@ import (
 // Its successors miss their leaders too while it is missing. None should have to wait for a resend.
 func TestALaneRecoversFromACertificateThatMissedItsLeaders(t *testing.T) {
 	w := newWorld(t)
+	for _, n := range w.Nodes() {
+		n.Busy = true // or every sequencer is sent each certificate
+	}
 	attempts := w.stream(time.Second, 2*time.Millisecond, add(1))
 	const leaders = 3
 	lost := 0

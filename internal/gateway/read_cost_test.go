@@ -47,14 +47,13 @@ func (r *reader) beside(d time.Duration) (write, read time.Duration) {
 	return write, r.longest
 }
 
-func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.T) {
+func TestReadsOfABusyChainNeedNoSignatureOfTheirOwn(t *testing.T) {
 	t.Parallel()
-	// Those follow events, so a gateway more often fails to foresee one.
 	t.Run("quick slots", func(t *testing.T) { readBesideSlots(t, newWorld(t, shippedSlots), 5) })
 	t.Run("full load", func(t *testing.T) {
 		w := newWorld(t, shippedSlots)
 		w.loadFully()
-		readBesideSlots(t, w, 10)
+		readBesideSlots(t, w, 5)
 	})
 }
 
@@ -62,13 +61,10 @@ func TestReadsOfABusyChainWakeNoExecutorAndNeedNoSignatureOfTheirOwn(t *testing.
 func readBesideSlots(t *testing.T, w *world, rarely int) {
 	r := &reader{w: w, chain: 2}
 	r.beside(time.Second)
-	asked := map[bool]int{}
 	signed := map[[64]byte]bool{}
 	var answers [][64]byte
 	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
-		case *wire.AskReads:
-			asked[m.Reads[0].Ahead]++
 		case *wire.Results:
 			signed[m.Signature.Signature] = true
 		case *wire.Answers:
@@ -77,7 +73,6 @@ func readBesideSlots(t *testing.T, w *world, rarely int) {
 		return m
 	}
 	_, longest := r.beside(2 * time.Second)
-	require.Less(t, rarely*asked[false], asked[true], "few are asked promptly")
 	alone := 0
 	for _, signature := range answers {
 		if !signed[signature] {

@@ -121,9 +121,16 @@ func TestLookupFetchAndRoots(t *testing.T) {
 	}
 	_, no := lookup()
 	require.Equal(t, refusal.NotFound, no.Code)
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message { // so that the bundle stays open
+		if _, reports := m.(*wire.ReportShare); reports && from.ID.Chain == 1 {
+			return nil
+		}
+		return m
+	}
 	a := w.submit(0, s)
 	require.True(t, w.RunUntil(time.Second, func() bool { return a.last().Stage == gateway.Provisional }))
 	found, no := lookup()
+	w.Filter = nil
 	require.Nil(t, no)
 	require.True(t, found.Open)
 	w.commits(time.Second, a)

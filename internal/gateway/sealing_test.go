@@ -43,29 +43,6 @@ func TestBusyLaneSealsOnceASlotAndJustInTime(t *testing.T) {
 	}
 }
 
-func TestSlotsBetweenBatchesCarryReports(t *testing.T) {
-	const interval = 8 * time.Millisecond
-	w := newWorld(t, fullPace, func(g *wire.Genesis) { g.Params = g.Params.WithInterval(uint32(interval.Microseconds())) })
-	w.batchSlots = 2
-	restarted := w.Node(w.Network.Gateways().Nodes[0])
-	restarted.Kill()
-	require.NoError(t, restarted.Start())
-	w.awaitReady()
-	w.stream(time.Second, interval/4, add(1), add(2))
-	attempts := w.stream(100*interval, interval/4, add(1), add(2))
-	w.commits(time.Second, attempts...)
-
-	ordered, onTime := map[wire.Slot]bool{}, 0
-	for _, a := range attempts {
-		u := a.last()
-		if ordered[u.Place.Slot] = true; u.Place.Slot%2 == 0 && u.Outcomes[0].Attestation.Statement.Slot == u.Place.Slot+1 {
-			onTime++
-		}
-	}
-	require.InDelta(t, 50, len(ordered), 2)
-	require.Greater(t, onTime, len(attempts)*3/4)
-}
-
 func TestSealingIsAsTimelyAfterHiccupsAndBesideWrongClocks(t *testing.T) {
 	const interval = 15 * time.Millisecond
 	w := newWorld(t, func(g *wire.Genesis) { g.Params.SlotMicros = uint32(interval.Microseconds()) })

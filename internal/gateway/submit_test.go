@@ -16,6 +16,12 @@ import (
 
 func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
 	w := newWorld(t)
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message { // in one train it would be final as soon as it is saved
+		if _, shown := m.(*wire.ProposedSlice); shown {
+			return nil
+		}
+		return m
+	}
 	a := w.send(add(2), add(1))
 	w.commits(time.Second, a)
 	require.Equal(t, []gateway.Stage{gateway.Saved, gateway.Provisional, gateway.Final}, a.stages())
@@ -241,6 +247,7 @@ func TestProvisionalResultsComeOnlyOnRequestAndFromOneExecutor(t *testing.T) {
 
 	w.plain = false
 	w.commits(time.Second, w.send(add(1), add(2)))
+	w.Run(20 * time.Millisecond) // outcomes that were signed ahead have overtaken them
 	require.Len(t, senders, 2, "one for each chain")
 }
 

@@ -3,12 +3,15 @@ package gateway_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/resolve"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -111,7 +114,10 @@ func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 			w.Run(3 * time.Second)
 			served, _ := split(flood)
 			require.Greater(t, len(served), 20)
-			w.commits(0, served...)
+			// The key now serves them faster than the chain's budget for heavy calls does.
+			w.commits(0, slices.DeleteFunc(served, func(a *attempt) bool {
+				return strings.HasSuffix(a.last().Outcomes[0].Outcome.Reason.Detail, resolve.HeavyCalls.String())
+			})...)
 		})
 	}
 }

@@ -66,8 +66,6 @@ type world struct {
 	plain  bool // provisional results are not asked for
 	// verifies tells gateways that the client checks executors' signatures.
 	verifies bool
-	// batchSlots is given to a gateway when it starts.
-	batchSlots uint8
 }
 
 func newWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
@@ -90,7 +88,6 @@ func startWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 		wire.RoleSequencer: sequencer.Start,
 		wire.RoleStorage:   storage.Start,
 		wire.RoleGateway: func(cfg node.Config) (node.Core, error) {
-			cfg.BatchSlots = w.batchSlots
 			return gateway.New(cfg)
 		},
 		wire.RoleExecutor: func(cfg node.Config) (node.Core, error) {

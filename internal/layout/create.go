@@ -39,11 +39,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		if !ours || (id.Role == wire.RoleExecutor && t.Chains[id.Chain-1].Shared != "") {
 			continue
 		}
-		if id.Role == wire.RoleGateway {
-			folder.settings.BatchSlots = t.BatchSlots
-		}
 		if folder.genesis = genesis; id.Role == wire.RoleExecutor {
-			folder.settings.RunAhead = t.RunAhead
 			folder.chainGenesis = t.Chains[id.Chain-1].Genesis
 			if folder.chainGenesis == nil {
 				folder.chainGenesis = []byte{} // empty data needs its file too
@@ -56,7 +52,7 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 		hosts[shared.Name] = shared.Executors
 		for i, member := range p.shared[shared.Name] {
 			if folder, ours := p.folders[member.Key]; ours {
-				folder.genesis, folder.settings.Shared, folder.settings.RunAhead = genesis, true, t.RunAhead
+				folder.genesis, folder.settings.Shared = genesis, true
 				group.Go(func() error { return writeShared(SharedDir(dir, shared.Name, i), folder, t, shared.Name) })
 			}
 		}

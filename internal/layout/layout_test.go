@@ -60,16 +60,26 @@ func TestEachFolderOpensAsItsNode(t *testing.T) {
 	}
 }
 
+func TestFilesWithRetiredKeysStillOpen(t *testing.T) {
+	const retired = "run_ahead = \"never\"\nbatch_slots = 4\n"
+	nodes, _, err := create(t, retired+topology)
+	require.NoError(t, err)
+	dir := filepath.Join(nodes, "gateway-0")
+	text, err := os.ReadFile(layout.SettingsPath(dir))
+	require.NoError(t, err)
+	require.NotContains(t, string(text), "batch_slots")
+	require.NoError(t, os.WriteFile(layout.SettingsPath(dir), append([]byte(retired), text...), 0o600))
+	_, err = layout.ReadSettings(dir)
+	require.NoError(t, err)
+}
+
 func TestShorterSlotsLeaveDeadlinesAsLong(t *testing.T) {
-	nodes, network, err := create(t, "slot_micros = 4000\nbatch_slots = 4\n"+topology)
+	_, network, err := create(t, "slot_micros = 4000\n"+topology)
 	require.NoError(t, err)
 	want := wire.DefaultParams()
 	want.SlotMicros = 4000
 	want.Deadline, want.ReportAge, want.Patience, want.Heartbeat, want.BatchLife = 800, 320, 80, 40, 2000
 	require.Equal(t, want, network.Params)
-	settings, err := layout.ReadSettings(filepath.Join(nodes, "gateway-0"))
-	require.NoError(t, err)
-	require.EqualValues(t, 4, settings.BatchSlots)
 
 	_, network, err = create(t, "slot_micros = 1000000\n"+topology)
 	require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"harborline.example/harborline/internal/api/access"
 	"harborline.example/harborline/internal/archive"
 	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/spans"
 	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
@@ -25,10 +24,7 @@ type Settings struct {
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
 	Shared  bool             `toml:"shared,omitempty" comment:"This executor runs each chain that lists its key and has a folder in seats/."`
-	// RunAhead is for executors.
-	RunAhead node.RunAhead `toml:"run_ahead,omitempty" comment:"When to run proposed blocks: auto, always or never."`
-	// BatchSlots is for gateways.
-	BatchSlots uint8 `toml:"batch_slots,omitempty" comment:"A busy gateway seals a batch once in so many slots."`
+	Retired
 	// ConfirmedTime is for sequencers.
 	ConfirmedTime *time.Time `toml:"confirmed_time,omitempty" comment:"Slots may be dated so, whatever storage's clocks read."`
 	// LostSlots is for sequencers, storage nodes and executors.
@@ -61,24 +57,19 @@ func (s *Settings) LostPages() (lost spans.Set[wire.Slot]) {
 // SettingsPath is the file of a node's settings.
 func SettingsPath(dir string) string { return filepath.Join(dir, settingsFile) }
 
-var errRunAhead = errors.New(`run_ahead: give "auto", "always" or "never"`)
-
-const maxBatchSlots = 8
-
-var errBatchSlots = fmt.Errorf("batch_slots: give 1 to %d", maxBatchSlots)
+// Retired are the keys that earlier releases had in settings and topologies. Files that name them still open, and their
+// values are passed over.
+type Retired struct {
+	RunAhead   string `toml:"run_ahead,omitempty"`
+	BatchSlots uint8  `toml:"batch_slots,omitempty"`
+}
 
 func (s *Settings) check(dir string) error {
-	if s.BatchSlots > maxBatchSlots {
-		return errBatchSlots
-	}
 	if s.ConfirmedTime != nil && s.ConfirmedTime.Unix() < 0 {
 		return errors.New("confirmed_time: give the present time, as in 2030-01-31T12:00:00Z")
 	}
 	if slices.ContainsFunc(s.LostSlots, func(r []int64) bool { return len(r) != 2 || r[0] < 1 || r[1] < r[0] }) {
 		return errors.New("lost_slots: give the first and the last slot of each range, as in [[1, 4096]]")
-	}
-	if !s.RunAhead.Valid() {
-		return errRunAhead
 	}
 	if s.Archive != nil {
 		if err := s.Archive.Check(); err != nil {

@@ -24,7 +24,6 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/tomlfile"
 	"harborline.example/harborline/internal/wire"
@@ -67,10 +66,7 @@ type Topology struct {
 	SteadySlots bool `toml:"steady_slots,omitempty"`
 	// ObjectionSeconds, if set, is how long a chain's owner has to object when the admins appoint another.
 	ObjectionSeconds uint32 `toml:"objection_seconds,omitempty"`
-	// RunAhead, if set, goes into the settings of each executor whose folder is made from the topology.
-	RunAhead node.RunAhead `toml:"run_ahead,omitempty"`
-	// BatchSlots likewise goes into the settings of each gateway.
-	BatchSlots uint8 `toml:"batch_slots,omitempty"`
+	Retired
 }
 
 // SharedGroup is the shared executors of some chains. Each has one seat of every chain that names the group.
@@ -151,10 +147,6 @@ func (t *Topology) Check() error {
 		return errors.New("slot_micros: give 1000 to 1000000 microseconds")
 	case t.LifetimeSeconds != 0 && (t.LifetimeSeconds < 20 || t.LifetimeSeconds > 600):
 		return errors.New("lifetime_seconds: give 20 to 600 seconds")
-	case t.BatchSlots > maxBatchSlots:
-		return errBatchSlots
-	case !t.RunAhead.Valid():
-		return errRunAhead
 	case t.StorageGroups > 1 && int(t.StorageGroups) > min(len(t.Storage), len(t.Gateways)):
 		return errors.New("storage_groups: give at most as many as there are storage nodes, and as there are gateways")
 	case len(t.GatewayURLs) > 0 && len(t.GatewayURLs) != len(t.Gateways):

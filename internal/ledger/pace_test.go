@@ -27,7 +27,7 @@ func TestSlotsComeSoonerOnlyWhileNoChainIsLate(t *testing.T) {
 	params := l.Network.Params
 	l.Submit(l.Certificate(wire.Lane{}, 0, 100, 1))
 	work := l.Next().Slot()
-	for range params.Heartbeat + ledger.ReportSlots {
+	for range params.Heartbeat + ledger.UsualTrain*ledger.ReportSlots {
 		requireLeastGap(t, l, params.SlotInterval()/4)
 		l.Next()
 	}
@@ -56,14 +56,14 @@ func TestTheBeatFollowsTheLoad(t *testing.T) {
 	var load ledger.Load
 	var header wire.BlockHeader
 	beatAfter := func(slots int, gap time.Duration, sections int, bytes uint32) time.Duration {
-		batch := wire.OrderedBatch{Header: wire.BatchHeader{Sections: slices.Repeat([]wire.SectionRef{{Length: bytes}}, sections)}}
+		batch := wire.CertifiedBatch{Header: wire.BatchHeader{Sections: slices.Repeat([]wire.SectionRef{{Length: bytes}}, sections)}}
 		for range slots {
 			header.Time = header.Time.Add(gap)
-			load.Observe(&header, []wire.OrderedBatch{batch}, params)
+			load.Observe(&wire.Block{Header: header, Body: wire.Body{Batches: []wire.CertifiedBatch{batch}}}, params)
 		}
 		return load.Beat(interval, params)
 	}
-	require.Less(t, beatAfter(100, 10*time.Millisecond, 2, 2000), params.LeastGap(), "100 bundles a second")
+	require.LessOrEqual(t, beatAfter(100, 10*time.Millisecond, 2, 2000), params.LeastGap(), "100 bundles a second")
 	require.Equal(t, 2*interval, load.Beat(2*interval, params), "busy machines get no more to do")
 	require.Equal(t, interval, beatAfter(3, params.LeastGap(), 30, 7000), "the peak, in slots that are still quick")
 	require.Less(t, beatAfter(2, wire.IdleInterval, 0, 0), params.LeastGap())

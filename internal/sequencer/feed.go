@@ -27,6 +27,7 @@ type feed struct {
 	metrics *metrics
 	store   *store
 	macs    *macs
+	pace    wire.Pace // as of the last slot
 	quiet   quiet
 	subs    []*subscription // by topic
 	byNode  map[wire.NodeID]*subscription
@@ -54,7 +55,10 @@ type subscription struct {
 	told    wire.Slot   // the last slot sent
 	unacked []wire.Slot // sent past Follow.After
 	shown   shown
-	reading bool // waits for a page
+	// through is the last slot of the newest train that it had a slice of. Reads ask about that slot, and hints build on it.
+	through wire.Slot
+	pace    wire.Pace // as it was last told
+	reading bool      // waits for a page
 	ended   bool
 	awake   bool
 }
@@ -181,7 +185,7 @@ func (f *feed) serveAll(chosen func(*subscription) bool) {
 	f.awake = slices.DeleteFunc(f.awake, func(s *subscription) bool {
 		if !s.ended && chosen(s) {
 			f.serve(s)
-			s.awake = s.scanned < head.Slot || s.EverySlot || s.Ahead || max(s.Wake, s.shown.slot) > s.told || s.lacksAmendments(head)
+			s.awake = s.scanned < head.Slot || s.EverySlot || max(s.Wake, s.shown.slot, s.through) > s.told || s.lacksAmendments(head)
 		}
 		return s.ended || !s.awake
 	})
@@ -211,7 +215,7 @@ func (f *feed) serve(s *subscription) {
 	s.scanned = max(s.scanned, head.Slot)
 	amended := s.lacksAmendments(head) // links and stores cannot wait for the topic's next slice
 	due := func(slot wire.Slot) bool { return s.told < slot && slot <= head.Slot }
-	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || due(s.Wake) || due(s.shown.slot)) {
+	if head.Slot > s.told && s.hasRoom() && (s.EverySlot || amended || due(s.Wake) || due(s.shown.slot) || due(s.through)) {
 		f.send(s, f.store.last)
 	}
 }

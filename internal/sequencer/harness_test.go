@@ -30,9 +30,10 @@ type cluster struct {
 	gateway    *gateway
 	tamper     func(from, to *sim.Node, m wire.Message) wire.Message
 
-	votes  map[voteKey]sig.Hash
-	slots  map[wire.Slot]sig.Hash
-	blocks map[sig.Hash]*wire.Block
+	votes   map[voteKey]sig.Hash
+	slots   map[wire.Slot]sig.Hash
+	blocks  map[sig.Hash]*wire.Block
+	leaders map[sig.Hash]uint8 // of the blocks
 }
 
 type voteKey struct {
@@ -54,6 +55,7 @@ func layOutCluster(t *testing.T, seed uint64, sequencers int, change ...func(*wi
 	c := &cluster{
 		World: sim.NewWorld(seed, n), t: t, seed: seed, liars: map[wire.NodeID]bool{},
 		votes: map[voteKey]sig.Hash{}, slots: map[wire.Slot]sig.Hash{}, blocks: map[sig.Hash]*wire.Block{},
+		leaders: map[sig.Hash]uint8{},
 	}
 	if c.Filter = c.observe; os.Getenv("HARBORLINE_SIM_LOG") != "" {
 		c.Log = t.Output()
@@ -85,7 +87,8 @@ func (c *cluster) observe(from, to *sim.Node, m wire.Message) wire.Message {
 	if from.ID.Role == wire.RoleSequencer && !c.liars[from.ID] {
 		switch m := m.(type) {
 		case *wire.Proposal:
-			c.blocks[m.Block.Header.Hash()] = &m.Block
+			hash := m.Block.Header.Hash()
+			c.blocks[hash], c.leaders[hash] = &m.Block, from.ID.Index
 		case *wire.Vote:
 			c.checkVote(m)
 		case *wire.ProvenSlice:
@@ -197,6 +200,8 @@ func (standIn) Close() error       { return nil }
 func (s standIn) Receive(from wire.NodeID, m wire.Message) {
 	if p, ok := m.(*wire.ProvenSlice); ok {
 		s.follower.Receive(from, p)
+	} else if pace, ok := m.(*wire.Pace); ok {
+		s.follower.HearPace(from, pace)
 	}
 }
 
@@ -255,7 +260,7 @@ func (g *gateway) send() {
 
 func (g *gateway) Receive(from wire.NodeID, m wire.Message) {
 	switch m.(type) {
-	case *wire.ProvenSlice, *wire.Clock, *wire.Unfollow: // these come unasked
+	case *wire.ProvenSlice, *wire.Clock, *wire.Pace, *wire.Unfollow: // these come unasked
 	default:
 		g.answers = append(g.answers, m)
 	}

@@ -27,7 +27,7 @@ func (c *cluster) watch() *watcher {
 	c.start(c.Add(w.id, func(cfg node.Config) (node.Core, error) {
 		w.follower = follower.New(cfg, follower.Options{
 			Topic:   2,
-			Show:    func(p *wire.ProvenSlice) { w.show(c.t, p) },
+			Show:    func(p *wire.ProposedSlice) { w.show(c.t, &p.ProvenSlice) },
 			Deliver: func(p *wire.ProvenSlice) { w.deliver(c.t, p) },
 			Drop: func(after wire.Slot) {
 				w.hints = slices.DeleteFunc(w.hints, func(h wire.BlockHeader) bool { return h.Slot > after })
@@ -100,22 +100,6 @@ func TestEverySliceIsShownBeforeItIsFinalOnlyToThoseWhoAsk(t *testing.T) {
 	c.gateway.sending = true
 	c.Run(time.Second)
 	require.Zero(t, w.missed+w.lost, "a chain that was idle")
-}
-
-func TestAReportOnAHintGoesStraightToTheNextLeader(t *testing.T) {
-	c := loaded(t)
-	w := c.watch()
-	c.Run(time.Second)
-	for range 7 {
-		c.await(time.Second, "no hint to be open", func() bool { return len(w.hints) == 0 })
-		c.await(time.Second, "a hint", func() bool { return len(w.hints) > 0 })
-		next := w.hints[len(w.hints)-1].View + 1
-		if leader := w.follower.Leader(); leader != w.follower.Source() {
-			require.EqualValues(t, next%7, leader.Index)
-			return
-		}
-	}
-	t.Fatal("every report would be relayed")
 }
 
 func TestHintsGoOnAfterOneIsLost(t *testing.T) {

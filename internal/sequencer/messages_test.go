@@ -25,7 +25,7 @@ func sent[M wire.Message](c *cluster) (count int) {
 	return count
 }
 
-func TestInputGoesOnlyToTheNextLeadersWhileAllLead(t *testing.T) {
+func TestInputGoesOnlyToTheNextLeaders(t *testing.T) {
 	c := loaded(t)
 	const batches = 40 // in a second
 	require.Less(t, sent[*wire.Certificate](c), 4*batches)
@@ -34,8 +34,10 @@ func TestInputGoesOnlyToTheNextLeadersWhileAllLead(t *testing.T) {
 
 	c.sequencers[4].Kill()
 	c.Run(500 * ms)
-	require.GreaterOrEqual(t, sent[*wire.Certificate](c), 7*batches)
-	require.Equal(t, c.gateway.follower.Source(), c.gateway.follower.Leader())
+	for range 20 {
+		c.Run(10 * ms)
+		require.NotContains(t, c.gateway.follower.Leaders(), c.sequencers[4].ID)
+	}
 
 	c.start(c.sequencers[4])
 	c.awaitReady()

@@ -19,6 +19,7 @@ import (
 func ReadLogState(cfg node.Config, now time.Time) (*wire.LogState, error) {
 	env := &stillEnv{now: now}
 	cfg.Env, cfg.Key, cfg.Metrics = env, sig.NewKey(sig.Seed{}), prometheus.NewRegistry()
+	cfg.Crowded = func() bool { return false }
 	s := &sequencer{cfg: cfg, metrics: newMetrics(cfg.Metrics)}
 	newDisk, err := s.load(reader{s}, sig.NewPairs(cfg.Key))
 	if err != nil {

@@ -30,7 +30,7 @@ func (c *cluster) proposers(d time.Duration) []int {
 	first, counts := len(c.gateway.headers), make([]int, len(c.sequencers))
 	c.Run(d)
 	for _, h := range c.gateway.headers[first:] {
-		counts[int(h.View)%len(counts)]++
+		counts[c.leaders[h.Hash()]]++
 	}
 	return counts
 }
@@ -68,75 +68,25 @@ func TestAWaitForADeadlineBringsTheFullPace(t *testing.T) {
 	require.Zero(t, c.timeouts())
 }
 
-func TestSlotsStretchWhileVotesAreSlow(t *testing.T) {
+func TestTheBeatGrowsWhileCrowdedMachinesAreSlow(t *testing.T) {
 	c := loaded(t)
-	syncs := func(take time.Duration) {
+	interval, usual := c.Network.Params.SlotInterval(), c.WorkTime
+	beatWithSyncs := func(take time.Duration) time.Duration {
 		c.WorkTime = take
 		c.Run(3 * time.Second)
+		return c.gateway.follower.Interval()
 	}
-	usual := c.WorkTime
-	syncs(12 * ms)
-	require.InDelta(t, 70, c.slotsIn(time.Second), 7, "machines with room wait only for the votes themselves")
+	require.Equal(t, interval, beatWithSyncs(25*ms), "a longer beat does nothing for machines with room")
+	for _, n := range c.sequencers[:3] {
+		n.Crowded = true
+	}
+	require.Equal(t, interval, beatWithSyncs(25*ms), "and most have room")
 	for _, n := range c.sequencers {
 		n.Crowded = true
 	}
-	syncs(12 * ms)
-	require.InDelta(t, 40, c.slotsIn(time.Second), 7, "up to three times the interval")
-	syncs(usual)
-	require.InDelta(t, 100, c.slotsIn(time.Second), 1)
+	require.Equal(t, wire.MaxStretch*interval, beatWithSyncs(25*ms))
+	require.Equal(t, interval, beatWithSyncs(usual))
 	require.Zero(t, c.timeouts())
-}
-
-func TestALeaderWaitsBrieflyForASteadyGateway(t *testing.T) {
-	c := loaded(t)
-	for range 40 {
-		c.gateway.send()
-		c.Run(5 * ms)
-	}
-	c.gateway.sending = false
-	c.await(time.Second, "the last batch", func() bool { return len(c.gateway.pending) == 0 })
-	var late []time.Duration
-	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if p, ok := m.(*wire.Proposal); ok && len(p.Block.Body.Batches) == 0 && to.ID.Index == (from.ID.Index+1)%7 {
-			late = append(late, c.Now().Sub(p.Block.Header.Time.Std()))
-		}
-		return m
-	}
-	require.InDelta(t, 50, c.slotsIn(500*ms), 1, "grace does not add up")
-	require.InDelta(t, 4*ms, late[0], float64(ms), "the first block without its batch")
-	require.Less(t, late[len(late)-1], ms, "it is no longer expected")
-}
-
-func TestABatchThatMissesItsSlotMakesNoFurtherOneMiss(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 7, func(g *wire.Genesis) { g.Params.SteadySlots = true })
-	interval, g := c.Network.Params.SlotInterval(), c.gateway
-	g.send()
-	c.Run(20 * interval)
-	// Each certificate comes a moment after its block is due, and one in ten after the grace is over too.
-	due := g.follower.Time().Std().Add(3 * interval)
-	for i := range 100 {
-		at := due.Add(time.Duration(i)*interval + interval/10)
-		if i < 20 {
-			at = at.Add(-interval / 3)
-		} else if i%10 == 0 {
-			at = at.Add(interval / 3)
-		}
-		c.After(at.Sub(c.Now()), func() { c.Node(g.cfg.Self).Do(g.send) })
-	}
-	missed := map[uint64]bool{}
-	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if p, ok := m.(*wire.Proposal); ok {
-			for _, batch := range p.Block.Body.Batches {
-				if h := &batch.Header; p.Block.Header.Time.Std().Sub(due) >= time.Duration(h.Sequence)*interval {
-					missed[h.Sequence] = true
-				}
-			}
-		}
-		return m
-	}
-	c.await(2*time.Second, "all batches", func() bool { return g.ordered == 101 })
-	require.Len(t, missed, 8)
 }
 
 func TestCommitteeOfOne(t *testing.T) {
@@ -180,7 +130,7 @@ func TestSlowLeaderIsRoutedAround(t *testing.T) {
 
 	c.Distance = nil
 	c.await(5*time.Second, "it to lead again", func() bool {
-		return c.gateway.headers[len(c.gateway.headers)-1].View%7 == 4
+		return c.leaders[c.gateway.headers[len(c.gateway.headers)-1].Hash()] == 4
 	})
 }
 

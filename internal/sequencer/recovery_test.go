@@ -50,7 +50,7 @@ func TestLateNotarizationNeverDrawsFinalizeAfterNullify(t *testing.T) {
 	view, victim := c.comingView(0), c.sequencers[1]
 	var late []func()
 	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if v, ok := m.(*wire.Vote); ok && v.Ballot.View == view && v.Ballot.Kind != wire.Nullify {
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.View >= view && v.Ballot.Kind != wire.Nullify { // a later view's would end it too
 			late = append(late, func() { from.Send(m, to.ID) })
 			return nil
 		}
@@ -115,6 +115,8 @@ func TestSplitBetweenNotarizationAndNullificationHeals(t *testing.T) {
 				if (m.Ballot.Kind == wire.Notarize) == (to.ID.Index < 3) {
 					held = append(held, func() { to.Do(func() { to.Core.Receive(from.ID, m) }) })
 				}
+			}
+			if m.Ballot.View >= view { // a later view's votes would end it too
 				return nil
 			}
 		case *wire.Views:

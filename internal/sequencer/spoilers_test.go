@@ -92,6 +92,7 @@ func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := loaded(t)
 			c.spreadOut()
+			c.Run(2 * time.Second) // the sudden distance spoils the views in flight
 			unharmed := c.slotsIn(2 * time.Second)
 			for _, seat := range liars.seats {
 				c.liars[c.sequencers[seat].ID] = true

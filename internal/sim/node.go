@@ -38,6 +38,7 @@ type Node struct {
 	Skew     time.Duration // added to its clock
 	Jump     time.Duration // added to its wall clock alone, as when that is set
 	WorkTime time.Duration // if set, takes the place of the world's
+	Busy     bool          // it has no processor time to spare, as its core is told
 	Crowded  bool          // as its core is told; it is no slower for it
 	Isolated bool          // no message leaves or reaches it
 	// Bandwidth limits the bytes a second that reach it, unless it is zero. Received counts them.
@@ -86,7 +87,8 @@ func (n *Node) Start() error {
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
-		Archiving: n.Archiving, LostSlots: n.LostSlots, Log: n.logger(), Metrics: n.Metrics, Crowded: func() bool { return n.Crowded },
+		Archiving: n.Archiving, LostSlots: n.LostSlots, Log: n.logger(), Metrics: n.Metrics,
+		Crowded: func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy },
 	})
 	if l.over() {
 		return n.Err

@@ -6,23 +6,19 @@ import (
 	"harborline.example/harborline/internal/speculate"
 )
 
-// drawRunAhead chooses from what each start of an executor draws its setting.
+// drawRunAhead chooses how many executors follow only final blocks, as shared ones do.
 func (r *run) drawRunAhead() {
 	settings := []struct {
 		name string
-		list []node.RunAhead
-	}{
-		{"never", []node.RunAhead{node.NeverAhead}}, {"across regions", []node.RunAhead{node.AutoAhead}},
-		{"mixed", []node.RunAhead{node.AutoAhead, node.NeverAhead, node.AlwaysAhead, node.AlwaysAhead}},
-		{"always", []node.RunAhead{node.AlwaysAhead}},
-	}
-	drawn := settings[pick(r, 0, 1, 1, 2, 2, 3, 3, 3)]
-	r.runAhead = drawn.list
+		list []bool
+	}{{"never", []bool{true}}, {"mixed", []bool{true, false, false}}, {"always", []bool{false}}}
+	drawn := settings[pick(r, 0, 1, 1, 2, 2, 2, 2, 2)]
+	r.finalOnly = drawn.list
 	r.result.Setup += ", ahead " + drawn.name
 }
 
 func (r *run) startExecutor(cfg node.Config) (node.Core, error) {
-	cfg.RunAhead = pick(r, r.runAhead...)
+	cfg.FinalOnly = pick(r, r.finalOnly...)
 	cfg.LargeSlot = pick(r, 0, 1, 3)
 	if seed := r.result.Seed + uint64(cfg.Self.Index); seed%2 == 0 { // the twin never guesses
 		cfg.Speculator = speculate.Seeded(seed)

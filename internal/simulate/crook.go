@@ -29,6 +29,9 @@ func (r *run) castCrook(seat wire.NodeID) {
 }
 
 func (c *crook) take(s *submission) {
+	if c.Chance(0.3) {
+		c.bluff(s)
+	}
 	if s.Legs[0].Lane != 0 && c.Chance(0.6) {
 		c.reorder(s)
 		return
@@ -157,8 +160,8 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	}
 	c.storing[header.Root()] = &wire.Certificate{Header: header}
 	c.lies[header.Root()] = lie
-	if c.Apart != nil {
-		c.machine.Send(&wire.Announcement{BatchHeader: header}, some(c.run, n.Sequencers().Nodes)...)
+	if c.Apart != nil || c.Chance(0.5) {
+		c.machine.Send(&wire.Announcement{BatchHeader: header, Legs: c.anyLegs()}, some(c.run, n.Sequencers().Nodes)...)
 	}
 	for i, to := range n.Group(header.Coding.Group).Nodes {
 		if stores[i].Header = header; i == int(header.Lane.Nonce%8) && len(stores[i].Shards) > 0 { // one node gets a section whole

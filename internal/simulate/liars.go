@@ -30,7 +30,7 @@ var (
 	sequencerLiars = []character{
 		{"twins", (*run).twins}, {"twins", (*run).twins}, {"censor", (*run).censor},
 		{"post-dater", (*run).postDater}, {"misinformer", (*run).misinformer}, {"dawdler", (*run).dawdler},
-		{"fabricator", (*run).fabricator}, {"launderer", (*run).launderer},
+		{"fabricator", (*run).fabricator}, {"launderer", (*run).launderer}, {"bluffer", (*run).bluffer},
 	}
 	storageLiars  = []character{{"discarder", (*run).discarder}, {"garbler", (*run).garbler}}
 	executorLiars = []character{{"perjurer", (*run).perjurer}}

@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
@@ -30,6 +29,7 @@ import (
 const (
 	noConflictingVotes = "no_conflicting_votes" // by one honest key
 	durableBeforeSent  = "durable_before_sent"  // a vote or a receipt
+	votesOnProofs      = "votes_on_proofs"      // an honest vote follows a quorum's receipts for all that its block and the ancestors order
 	oneLog             = "one_log"              // each slot has one block, and each batch one slot
 	logRules           = "log_rules"            // slots link up, are not post-dated, and admit no late report or flood
 	sameWord           = "same_word"            // honest replicas sign the same roots, outcomes and reports
@@ -104,7 +104,7 @@ type run struct {
 	witness       *witness
 	log           *finalLog
 	drops         *drops
-	runAhead      []node.RunAhead            // the settings that executors may start with
+	finalOnly     []bool                     // what each start of an executor draws from
 	absences      bool                       // executors are kept from the log for long
 	onDisk        bool                       // executors may have too little memory for their states
 	clocksSetBack bool                       // so slots may be dated long ago

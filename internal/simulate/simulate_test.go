@@ -42,6 +42,8 @@ func expected() []string {
 	add("drop/", "shown, and its votes are lost", "shown, and its leader withholds it", "shown, and its leader dies",
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")
+	add("", "lie/bluffer", "lie/crook bluffs", "path/batch proposed on a hint", "path/block without votes of its own",
+		"path/vote for an earlier block of a train", "checked/"+votesOnProofs)
 	add("lie/", "launderer", "made-up branch", "a true slice after a forged one", "a slice that its header does not have")
 	for _, lie := range falsehoods {
 		add("lie/", lie.name)

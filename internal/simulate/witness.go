@@ -22,6 +22,7 @@ type witness struct {
 	fastestClock    time.Duration // of any sequencer, ever
 	longestPause    time.Duration // between final slots, in whatever order they were sent
 
+	trains   trains
 	facts    map[fact]sig.Hash
 	votes    map[vote]sig.Hash
 	voted    map[wire.NodeID]wire.View // the highest
@@ -59,7 +60,8 @@ type vote struct {
 
 func newWitness(r *run) *witness {
 	return &witness{
-		run: r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
+		trains: trains{receipts: map[sig.Hash]wire.MemberSet{}, voted: map[wire.NodeID][]wire.Ballot{}},
+		run:    r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
 		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{},
 		stored: map[sig.Hash]bool{}, offered: map[wire.ChainID]int{},
 		admitted: map[fact]bool{}, verdicts: map[wire.ChainID]int{},
@@ -99,6 +101,9 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.store(&m.Header)
 	case *wire.Proposal:
 		w.log.propose(m)
+		w.noteTrain(m)
+	case *wire.Receipt:
+		w.noteReceipt(from.ID, m.Root)
 	}
 	if sender.liar != nil || w.lacksLoss(sender) {
 		return
@@ -109,6 +114,7 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Vote:
+		w.voteOnTrain(sender, m.Ballot)
 		w.vote(sender, m.Ballot)
 		w.durable(sender, "vote", m.Endorsement.Signature[:])
 	case *wire.Proposal:

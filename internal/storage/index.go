@@ -87,12 +87,16 @@ type location struct {
 
 // debt is an ordered batch that the node lacks, or cannot read. It keeps any location that it has until it is paid.
 type debt struct {
-	slot    wire.Slot
-	root    sig.Hash
-	lost    bool
-	header  *wire.BatchHeader // nil if repair has to ask for it
-	foreign bool              // the archive may have a forged record of it, so only one on the disk is claimed
+	slot     wire.Slot
+	root     sig.Hash
+	lost     bool
+	unlisted bool              // it was proposed on a hint, so the log does not say who signed for it
+	header   *wire.BatchHeader // nil if repair has to ask for it
+	foreign  bool              // the archive may have a forged record of it, so only one on the disk is claimed
 }
+
+// mayBeSigned reports whether a node that holds the batch has to take it that its receipt is in the certificate.
+func (d debt) mayBeSigned() bool { return d.lost || d.unlisted }
 
 // usage decides when a segment is compacted, and archived. A crash can make it count a record twice.
 type usage struct {

@@ -3,7 +3,6 @@ package storage
 import (
 	"time"
 
-	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -18,28 +17,18 @@ const (
 	loadMemory = time.Second
 )
 
-// repairPace gives repair the room that the network's load leaves. The slot after one with batches is due an interval
-// later, and comes later only if the machines are busy. Repair speeds up while such slots are on time, and falls back to
-// its least rate when they are not.
+// repairPace gives repair the room that the network's load leaves. Repair speeds up while the machines have time to spare,
+// and falls back to its least rate when the sequencers lengthen the beat.
 type repairPace struct {
-	loaded   wire.Slot // the last with batches
-	loadedAt wire.Time
-	gap      timing.Estimate // after such slots
-	stored   time.Time       // when a gateway last sent a batch
-	slowed   time.Time       // when slots were last late, or nothing was being repaired
+	stored time.Time // when a gateway last sent a batch
+	slowed time.Time // when the beat was last long, or nothing was being repaired
 
 	paidUntil time.Time
 }
 
 // observe takes each delivered overview.
-func (p *repairPace) observe(s *wire.ProvenSlice, interval time.Duration, repairing bool, now time.Time) {
-	if p.loaded != 0 && s.Header.Slot == p.loaded+1 {
-		p.gap.Observe(min(s.Header.Time.Std().Sub(p.loadedAt.Std()), wire.MaxStretch*interval))
-	}
-	if len(s.Slice.Batches) > 0 {
-		p.loaded, p.loadedAt = s.Header.Slot, s.Header.Time
-	}
-	if !repairing || p.gap.Mean() > interval+interval/8 {
+func (p *repairPace) observe(stretched, repairing bool, now time.Time) {
+	if !repairing || stretched {
 		p.slowed = now
 	}
 }

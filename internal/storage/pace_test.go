@@ -14,15 +14,13 @@ import (
 func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 	const interval = 16 * time.Millisecond
 	var pace repairPace
-	now, slice := sim.Epoch, &wire.ProvenSlice{Slice: wire.Slice{Batches: make([]wire.OrderedBatch, 1)}}
+	now, loaded := sim.Epoch, true
 	run := func(d, gap time.Duration, repairing bool) (rate float64) {
 		for range d / gap {
-			now = now.Add(gap)
-			slice.Header.Slot, slice.Header.Time = slice.Header.Slot+1, wire.TimeOf(now)
-			if len(slice.Slice.Batches) > 0 {
+			if now = now.Add(gap); loaded {
 				pace.stored = now
 			}
-			pace.observe(slice, interval, repairing, now)
+			pace.observe(loaded && gap > interval, repairing, now)
 		}
 		return pace.rate(now) / (1 << 20)
 	}
@@ -32,17 +30,17 @@ func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 	require.EqualValues(t, 40, run(250*time.Millisecond, 20*time.Millisecond, true), "slots are stretched")
 	require.EqualValues(t, 40, run(10*time.Second, 200*time.Millisecond, true), "and far more")
 	require.EqualValues(t, 128, run(5*time.Second, interval, true))
-	slice.Slice.Batches = nil
+	loaded = false
 	require.EqualValues(t, 128, run(2*time.Second, wire.IdleInterval, true), "idle slots are not late")
 }
 
-// The rig's slots take five times their interval.
 func TestRepairSlowsDownWhileSlotsAreLate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
 	}
 	t.Parallel()
 	r := newRig(t, 1)
+	r.beat = wire.MaxStretch * network.Params.SlotInterval()
 	const batches, size = 24, 1 << 20
 	for range batches {
 		r.send(r.seal(size))

@@ -38,7 +38,7 @@ func (n *Node) readyOnceHeard() bool {
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
-	return n.accounted() && !n.standing.emptied && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
+	return n.accounted() && !n.standing.emptied && !n.standing.unsure && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
 		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations()
 }
 

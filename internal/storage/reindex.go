@@ -88,7 +88,7 @@ func nextOnDisk(log *disklog.Log, past, end disklog.Position) disklog.Position {
 func (u *update) claim(d debt, l location) {
 	usage := u.usage(l.At)
 	usage.Dead -= min(usage.Dead, uint64(l.bytes()))
-	l.Slot, l.Signed = d.slot, d.lost
+	l.Slot, l.Signed = d.slot, d.mayBeSigned()
 	u.hold(d.root, l)
 }
 

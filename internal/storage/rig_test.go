@@ -42,7 +42,8 @@ type rig struct {
 	slots     []*wire.ProvenSlice
 	lastFull  wire.Slot
 	feeds     map[wire.NodeID]*feed
-	stalled   bool // no slots are made
+	stalled   bool          // no slots are made
+	beat      time.Duration // that the log tells of, or zero
 	fitness   *wire.Fitness
 }
 
@@ -161,6 +162,9 @@ func (r *rig) push(to wire.NodeID) {
 	for _, p := range r.slots[f.sent:] {
 		slot := p.Header.Slot
 		if !p.Slice.Empty() || (int(slot) == len(r.slots) && f.wake > f.sent && f.wake <= slot) {
+			if r.beat != 0 {
+				f.source.Send(&wire.Pace{BeatMicros: uint32(r.beat.Microseconds())}, to)
+			}
 			f.source.Send(p, to)
 			f.sent = slot
 		}

@@ -101,8 +101,7 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	if k.checkpoint.scanning() || k.awaitsLeap {
 		return
 	}
-	n.gathering.load.Observe(&p.Header, p.Slice.Batches, n.cfg.Network.Params)
-	n.repairs.pace.observe(p, n.cfg.Network.Params.SlotInterval(), k.checkpoint.owed() > 0, n.cfg.Now())
+	n.repairs.pace.observe(n.follower.Stretch() > 0, k.checkpoint.owed() > 0, n.cfg.Now())
 	for _, d := range n.batchesIn(p) {
 		n.peers.loaded, k.ordered = max(n.peers.loaded, d.slot), append(k.ordered, d)
 		if b := n.intake.recent[d.root]; b != nil && b.at != 0 {
@@ -113,6 +112,7 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 			n.lostReceipt(d.slot)
 		} else if n.mayHaveSigned(d) {
 			n.standing.missedTo = max(n.standing.missedTo, d.slot)
+			n.standing.unsure = n.standing.unsure || (d.unlisted && n.mayBeEmptied(d.slot))
 		}
 	}
 	n.judge()
@@ -128,8 +128,10 @@ func (n *Node) batchesIn(p *wire.ProvenSlice) (own []debt) {
 	for i := range p.Slice.Batches {
 		b := &p.Slice.Batches[i]
 		if coding := b.Header.Coding; coding.Group == n.group && n.position < coding.Shards { // or the seat was added later
-			signed := slices.Contains(b.Signers, n.position)
-			own = append(own, debt{slot: p.Header.Slot, root: b.Root, lost: signed, header: &b.Header, foreign: foreign})
+			own = append(own, debt{
+				slot: p.Header.Slot, root: b.Root, lost: slices.Contains(b.Signers, n.position), unlisted: len(b.Signers) == 0,
+				header: &b.Header, foreign: foreign,
+			})
 		}
 	}
 	return own
@@ -144,7 +146,7 @@ func (n *Node) pace() {
 func (n *Node) adopt(d debt) *batch {
 	b := n.intake.recent[d.root]
 	if b != nil {
-		b.Slot, b.Signed = d.slot, d.lost
+		b.Slot, b.Signed = d.slot, d.mayBeSigned()
 	}
 	return b
 }

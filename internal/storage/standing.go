@@ -31,6 +31,8 @@ type standing struct {
 	unreadTo wire.Slot
 	// emptied says that the node may have signed for batches that it lacks, and that are ordered up to oldReceiptsUntil.
 	emptied bool
+	// unsure is emptied without the evidence: the node lacks a batch that it may have signed for, and that lists no signers.
+	unsure bool
 	// founding lets a new disk sign before it is placed, while all that it has seen says that the network is new too.
 	founding bool
 	// first says that this looks like the node's first start: its disk is new, and its key has had the seat for less than
@@ -151,7 +153,12 @@ func (n *Node) foundLoss(slot wire.Slot) {
 // lostReceipt is foundLoss for a slot that has just been read.
 func (n *Node) lostReceipt(slot wire.Slot) {
 	n.foundLoss(slot)
-	n.standing.emptied = n.standing.emptied || (!n.books.checkpoint.reindexing() && n.heldSeatAt(slot))
+	n.standing.emptied = n.standing.emptied || n.mayBeEmptied(slot)
+}
+
+// mayBeEmptied reports whether the lack of a batch that the node signed for in a slot would show its disk to be old.
+func (n *Node) mayBeEmptied(slot wire.Slot) bool {
+	return !n.books.checkpoint.reindexing() && n.heldSeatAt(slot)
 }
 
 // mayHaveSigned reports whether the node may have signed for a batch before its start, though the certificate does not say so.
@@ -200,7 +207,9 @@ func (n *Node) judge() {
 		}
 		s.rebuildTo, s.founding, s.stuck, s.warned = 0, false, false, false
 	}
-	s.emptied = s.emptied && !n.oldReceiptsExpired()
+	if n.oldReceiptsExpired() {
+		s.emptied, s.unsure = false, false
+	}
 	was := s.signing && s.introduced
 	s.signing = (caughtUp || s.founding) && !n.books.broken && !n.books.checkpoint.scanning()
 	s.introduced = s.introduced || n.knownToGroup()
@@ -221,7 +230,7 @@ func (n *Node) answerHeldBack() {
 
 // lacking is the answer for a section that the node does not have.
 func (n *Node) lacking() wire.StorageCause {
-	if n.rebuilt() && n.accounted() && !n.standing.emptied && n.books.checkpoint.Missed == 0 {
+	if n.rebuilt() && n.accounted() && !n.standing.emptied && !n.standing.unsure && n.books.checkpoint.Missed == 0 {
 		return wire.StorageNotFound
 	}
 	return wire.StorageCatchingUp

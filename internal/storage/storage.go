@@ -205,6 +205,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.serve(&read{from: from, ask: m})
 	case *wire.Shards:
 		n.fetcher.Receive(from, m)
+	case *wire.Pace:
+		n.follower.HearPace(from, m)
 	case *wire.ProvenSlice:
 		n.follower.Receive(from, m)
 	case *wire.Unfollow:
@@ -233,9 +235,7 @@ func (n *Node) EndTurn() time.Time {
 		n.tickAt = now.Add(tickEvery + max(min(wait, 0), -2*tickSlack))
 		n.tick()
 	}
-	params := n.cfg.Network.Params
-	beat := n.gathering.load.Beat(params.IntervalOf(n.repairs.pace.gap.Mean(), false), params)
-	gatherUntil := n.gathering.endTurn(now, beat)
+	gatherUntil := n.gathering.endTurn(now, n.follower.Beat())
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
 	n.reviewHorizon()

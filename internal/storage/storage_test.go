@@ -262,10 +262,14 @@ func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 		require.Equal(t, receipts+2*slots, r.metric(0, "receipts_total"))
 		return r.metric(0, "syncs_total") - syncs
 	}
+	r.beat = interval / 16
+	r.send(r.seal(100))
+	r.Run(time.Second)
 	require.InDelta(t, 2*slots, syncsOfPairs(), 3, "under a light load no batch waits")
-	r.send(r.seal(2 << 20))
-	require.True(t, r.RunUntil(time.Second, func() bool { return r.core(0).gathering.load.Beat(interval, network.Params) == interval }))
-	r.stalled = true // so that the load stands
+	r.beat = interval
+	r.send(r.seal(100))
+	r.Run(time.Second)
+	r.stalled = true
 	require.InDelta(t, slots, syncsOfPairs(), 3)
 
 	held := len(r.core(0).intake.inLog)

@@ -14,7 +14,7 @@ type Nonce struct {
 // CertifiedBatch is a batch in a block.
 type CertifiedBatch struct {
 	Header  BatchHeader
-	Signers []uint8 // the storage nodes in its certificate
+	Signers []uint8 // the storage nodes in its certificate, or none if it was proposed on a hint
 }
 
 // Body is what a block orders. It leaves out the signatures that let it in, since the quorum that notarized the

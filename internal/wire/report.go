@@ -92,7 +92,8 @@ type ReportShare struct {
 	Endorsement Endorsement
 	MACs        sig.MACs // for the sequencers
 	NoRelay     bool     // every sequencer is being sent it, and another relays it
-	Crowded     bool     // the signer's machine is short of processor time, so longer slots would relieve it
+	Crowded     bool     // the signer's machine is short of processor time, so a longer beat would relieve it
+	Spare       bool     // the signer can run every proposed block that a bundle waits for
 }
 
 // Code implements codec.Value.
@@ -164,4 +165,5 @@ func (s *ReportShare) Code(c *codec.Coder) {
 	s.MACs.Code(c)
 	c.Bool(&s.NoRelay)
 	c.Bool(&s.Crowded)
+	c.Bool(&s.Spare)
 }

@@ -16,6 +16,7 @@ type Warrant struct {
 	Signature sig.Signature
 	MACs      sig.MACs // of what is signed, for the sequencers
 	Crowded   bool     // as in ReportShare
+	Spare     bool     // likewise
 }
 
 // Cover is one report under a Warrant. It is zero if the report is absent.
@@ -59,4 +60,5 @@ func (w *Warrant) Code(c *codec.Coder) {
 	w.Signature.Code(c)
 	w.MACs.Code(c)
 	c.Bool(&w.Crowded)
+	c.Bool(&w.Spare)
 }

@@ -104,8 +104,7 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 	flags.StringSliceVar(&options.Profiles, "profile", nil,
 		"save CPU profiles of these `nodes`, groups, \"generator\" or, with perf, the whole \"machine\"")
 	flags.Uint32Var(&options.SlotMicros, "slot-micros", 0, "the topology's slot_micros (default: the network's own)")
-	flags.Uint8Var(&options.BatchSlots, "batch-slots", 0, "the topology's batch_slots (default 1)")
-	flags.StringVar(&options.RunAhead, "run-ahead", "", "the topology's run_ahead: auto, always or never")
+
 	addSharedFlag(cmd, &options.SharedGroups)
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
 	flags.StringVar(&part, "part", "", "with --genesis, send only share `i/n` of the workload, from 1/n to n/n")
@@ -113,7 +112,7 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 		"with --part, the `host:port` at which part 1 waits for the others; it then checks and reports for all")
 	flags.StringVar(&startAt, "start-at", "",
 		"with --genesis, begin the load at this `time`, such as 2030-01-02T15:04:05Z")
-	for _, local := range []string{"dir", "out", "keep-logs", "profile", "slot-micros", "batch-slots", "run-ahead", "shared-executors"} {
+	for _, local := range []string{"dir", "out", "keep-logs", "profile", "slot-micros", "shared-executors"} {
 		cmd.MarkFlagsMutuallyExclusive("genesis", local)
 	}
 	return cmd

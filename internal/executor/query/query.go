@@ -155,8 +155,7 @@ func (s *Service) AnswersSoon() bool {
 	return slices.ContainsFunc(s.reads.rounds[:], func(r *round) bool { return r != nil && r.brief })
 }
 
-// Awaited is the first slot past this one that a question waits for, or 0. A read that was asked ahead waits only if
-// its slot comes anyway.
+// Awaited is the first slot past this one that a question waits for, or 0.
 func (s *Service) Awaited(after wire.Slot) (first wire.Slot) {
 	consider := func(slot wire.Slot) {
 		if slot > after && (first == 0 || slot < first) {
@@ -164,9 +163,7 @@ func (s *Service) Awaited(after wire.Slot) (first wire.Slot) {
 		}
 	}
 	for _, r := range s.reads.early {
-		if !r.Ahead {
-			consider(r.Slot)
-		}
+		consider(r.Slot)
 	}
 	for _, w := range s.spans.waiting {
 		_, until := w.slots()

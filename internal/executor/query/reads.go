@@ -69,11 +69,8 @@ func (s *reads) ask(gateway uint8, asked []wire.Read) {
 	for i := range asked {
 		r, key := &made[i], readKey{gateway, asked[i].Request}
 		*r = read{Read: asked[i], gateway: gateway, since: now}
-		switch first := s.open[key]; {
-		case first != nil: // the gateway has asked again, and may know the slot's time by now
-			if first.Ahead && !r.Ahead {
-				first.Ahead, first.Time = false, r.Time
-			}
+		switch {
+		case s.open[key] != nil: // the gateway has asked again
 		case s.byGateway[gateway] >= wire.MaxOpenReads || (catchingUp && (r.Provisional || r.Slot > s.replica.Ran())):
 			refused = append(refused, r.refusal(wire.ReadBusy))
 		default:
@@ -115,21 +112,20 @@ func (s *reads) endTurn(now time.Time) (deadline time.Time) {
 	return timing.Earliest(deadline, s.sweep)
 }
 
-// queueDue gives the reads whose slots are final to their callers. One that was asked ahead needs only a slot that has run, so its
-// query does not hold up that slot's outcomes. It returns when to ask again for a slot's time.
+// queueDue gives the reads whose slots are final to their callers. One about a slot that the chain has stepped needs only that,
+// so its answer shares the signature of the slot's outcomes. It returns when to ask again for a slot's time.
 func (s *reads) queueDue(now time.Time) (deadline time.Time) {
 	final, ran := s.replica.Final(), s.replica.Ran()
 	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
-		if r.Slot > ran || (r.Slot > final && !r.Ahead) {
+		if r.Slot > ran {
 			return false
 		}
-		if r.Ahead {
-			time, known := s.replica.TimeOf(r.Slot)
+		if r.Slot > final {
+			stepped, known := s.replica.TimeOf(r.Slot)
 			if !known {
-				s.close(r)
-				return true
+				return false
 			}
-			r.Ahead, r.Time = false, time
+			r.Time = stepped
 		} else if s.inDoubt(r) {
 			time, again := s.dates.of(r, now)
 			if !again.IsZero() {

@@ -91,6 +91,11 @@ func (s *Service) Observe(p *wire.ProvenSlice) {
 		for _, position := range batch.Signers {
 			s.signed[nodes[position].Index] = p.Header.Slot
 		}
+		if len(batch.Signers) == 0 { // it was proposed on a hint, and any of them may have signed
+			for _, id := range nodes {
+				s.signed[id.Index] = p.Header.Slot
+			}
+		}
 	}
 }
 

@@ -7,7 +7,7 @@ func (b *Batcher) offer(batch *batch, to []wire.NodeID) {
 	batch.offeredAt, batch.offers = b.cfg.Now(), batch.offers+1
 }
 
-// widenOffers gives all sequencers the certificates that have only one of their leaders left. While one is missing, its
+// widenOffers gives all sequencers the certificates that a train has left behind. While one is missing, its
 // successors pass their leaders too, so each would otherwise wait for a resend or a rotation.
 func (b *Batcher) widenOffers(l *lane, slot wire.Slot) {
 	for _, batch := range l.pending {

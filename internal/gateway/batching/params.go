@@ -32,14 +32,11 @@ const (
 	maxChecks = 8
 )
 
-// The time of sealing.
+// The time of sealing, far apart.
 const (
 	// Of the latest storingSamples batches, all but storingOutliers set the margin.
 	storingSamples, storingOutliers = 128, 1
-	// The margin over the median is at most an interval divided by this. A leader waits a little for slower batches, and
-	// sealing earlier would make storage sync while the sequencers do. Far apart, a leader does not wait.
-	nearMarginDivisor, farMarginDivisor = 8, 2
-	// relayTime is what a near sequencer's relay and the leader's check add to the way of receipts, far apart.
+	// relayTime is what a near sequencer's relay and the leader's check add to the way of receipts.
 	relayTime = 3 * time.Millisecond
 )
 

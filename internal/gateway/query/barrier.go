@@ -41,7 +41,6 @@ type round struct {
 	request uint64
 	epoch   wire.Epoch
 	had     wire.View // that of the newest slot, when it was sent
-	lazy    bool
 	waiters []waiter
 	heard   wire.MemberSet
 	views   []wire.View // ascending
@@ -59,9 +58,9 @@ func newBarrier(b *base) *barrier {
 func (b *barrier) hold(w waiter) { b.waiting = append(b.waiting, w) }
 
 // start begins a round if anyone waits for one.
-func (b *barrier) start(lazy bool) {
+func (b *barrier) start() {
 	if len(b.waiting) > 0 {
-		b.open(&round{lazy: lazy, waiters: b.waiting})
+		b.open(&round{waiters: b.waiting})
 		b.waiting = nil
 	}
 }
@@ -101,8 +100,6 @@ func (b *barrier) open(r *round) {
 func (b *barrier) send(request uint64, r *round, try int) {
 	tip, all := &wire.AskTip{Request: request}, b.net.Sequencers().Nodes
 	switch {
-	case try == 0 && r.lazy:
-		b.cfg.SendLazy(tip, all...)
 	case try > 0 && request != b.request:
 	case r.epoch != b.net.Epoch():
 		b.open(new(round))

@@ -111,10 +111,9 @@ type read struct {
 
 // attempt is a read's questions as they are asked about one slot.
 type attempt struct {
-	slot  wire.Slot
-	ahead bool      // the slot has not come yet
-	time  wire.Time // of the slot, once it has come
-	view  wire.View
+	slot wire.Slot
+	time wire.Time // of the slot
+	view wire.View
 
 	inquiries []inquiry // those that have been opened; nil before the first attempt
 	readings  []wire.SignedReading
@@ -157,7 +156,6 @@ type reads struct {
 	held    *ask.Table[*read, struct{}] // those that wait for a slot, or for a past slot's header
 	early   []*read                     // for a slot that has not come
 	waiting []*read                     // for the pace
-	ahead   []*read                     // asked about the next slot
 }
 
 func newReads(b *base, barrier *barrier, past *pastSlices, readings *readings, family metric.Family) *reads {
@@ -251,15 +249,12 @@ func (b *base) stuck(r *read, chain wire.ChainID) *refusal.Error {
 }
 
 // start asks the reads that waited for the pace.
-func (s *reads) start(ahead bool) {
+func (s *reads) start() {
 	for _, r := range s.waiting {
 		switch {
 		case r.done == nil:
 		case r.Mode == ReadExactly:
 			s.askExactly(r)
-		case ahead:
-			s.ask(r, attempt{slot: s.newest() + 1, ahead: true})
-			s.ahead = append(s.ahead, r)
 		default:
 			s.askAbout(r, &s.view.Header)
 		}
@@ -304,7 +299,7 @@ func (s *reads) passed(r *read, floor wire.View, ok bool) {
 	case r.done == nil:
 	case !ok:
 		s.finish(r, errNoSequencers)
-	case r.inquiries == nil, !r.ahead && (r.view < floor || r.view.Epoch() != s.view.Header.View.Epoch()):
+	case r.inquiries == nil, r.view < floor, r.view.Epoch() != s.view.Header.View.Epoch():
 		s.askAbout(r, &s.view.Header)
 	default:
 		s.advance(r)
@@ -314,36 +309,12 @@ func (s *reads) passed(r *read, floor wire.View, ok bool) {
 // slot is told that the view has a new slot.
 func (s *reads) slot() {
 	h := &s.view.Header
-	for _, r := range s.ahead {
-		switch {
-		case r.done == nil || !r.ahead:
-		case r.slot != h.Slot:
-			s.askAbout(r, h)
-		default:
-			r.ahead, r.time, r.view = false, h.Time, h.View
-			s.readings.slotCame(r)
-			s.advance(r)
-		}
-	}
-	clear(s.ahead)
-	s.ahead = s.ahead[:0]
 	s.early = slices.DeleteFunc(s.early, func(r *read) bool {
 		if r.done != nil && r.Slot <= h.Slot {
 			s.held.Close(r)
 			s.waiting = append(s.waiting, r)
 		}
 		return r.done == nil || r.Slot <= h.Slot
-	})
-}
-
-// stopWaiting asks about the newest slot in place of a next one that is late. A read that has not passed the barrier
-// goes on waiting, since that slot is likely to be on its way.
-func (s *reads) stopWaiting() {
-	s.ahead = slices.DeleteFunc(s.ahead, func(r *read) bool {
-		if r.done != nil && r.fresh {
-			s.askAbout(r, &s.view.Header)
-		}
-		return r.done == nil || r.fresh
 	})
 }
 
@@ -372,7 +343,7 @@ func (s *reads) giveUp(r *read, _ struct{}) {
 
 // advance ends a read that lacks nothing.
 func (s *reads) advance(r *read) {
-	if r.missing == 0 && r.fresh && !r.ahead {
+	if r.missing == 0 && r.fresh {
 		s.finish(r, nil)
 	}
 }

@@ -15,9 +15,6 @@ import (
 const (
 	// maxAskedReads keeps one AskReads far below wire.MaxFrameBytes.
 	maxAskedReads = 1024
-	// A question that was asked ahead may reach an executor just after the slot did, and then lies unread. So it is
-	// asked again, promptly, if its answer takes twice the usual time after the slot, and at least leastNudge.
-	leastNudge = 4 * time.Millisecond
 )
 
 var errOutrun = refusal.New(refusal.Unavailable,
@@ -30,7 +27,6 @@ type inquiry struct {
 	chain   wire.ChainID
 	request uint64
 	opened  time.Time
-	since   time.Time // when it could first be answered
 	settled time.Time
 	closed  bool
 	widened bool
@@ -64,19 +60,14 @@ type readings struct {
 	toAnswer timing.Estimate
 	heard    map[wire.NodeID]time.Time // when each executor last served a read
 
-	boxes  map[address]*wire.AskReads
-	filled []address // in a fixed order
-}
-
-type address struct {
-	to   wire.NodeID
-	lazy bool
+	boxes  map[wire.NodeID]*wire.AskReads
+	filled []wire.NodeID // in a fixed order
 }
 
 func newReadings(b *base, verifier *quorum.Verifier, executors *preference) *readings {
 	s := &readings{
 		base: b, verifier: verifier, executors: executors, request: b.cfg.Rand().Uint64() >> 16,
-		heard: map[wire.NodeID]time.Time{}, boxes: map[address]*wire.AskReads{},
+		heard: map[wire.NodeID]time.Time{}, boxes: map[wire.NodeID]*wire.AskReads{},
 	}
 	s.asked = ask.NewTable(ask.Policy[uint64, *inquiry]{
 		Send: s.send, Life: questionLife,
@@ -112,9 +103,8 @@ func (s *readings) openNext(r *read) {
 	index := len(r.inquiries)
 	r.inquiries = r.inquiries[:index+1]
 	q := &r.inquiries[index]
-	*q = inquiry{read: r, index: index, chain: r.Questions[index].Chain, request: s.request, since: s.cfg.Now()}
-	q.opened = q.since
-	s.asked.Open(q.request, q, q.since)
+	*q = inquiry{read: r, index: index, chain: r.Questions[index].Chain, request: s.request, opened: s.cfg.Now()}
+	s.asked.Open(q.request, q, q.opened)
 }
 
 func (s *readings) closeAll(r *read) {
@@ -149,14 +139,6 @@ func (s *readings) send(_ uint64, q *inquiry, _ int) {
 	switch no := s.stuck(q.read, q.chain); {
 	case no != nil:
 		s.fail(q.read, no)
-	case q.read.ahead:
-		// A chain without work in the last two slots is unlikely to be woken by the next.
-		if q.prompted.IsZero() && s.lastWork[q.chain]+1 >= s.newest() {
-			for _, executor := range first {
-				s.post(q, executor, true)
-			}
-			q.prompted = now
-		}
 	case q.asked.Count() == 0:
 		q.prompted = now
 		s.prompt(q, first)
@@ -169,36 +151,22 @@ func (s *readings) send(_ uint64, q *inquiry, _ int) {
 	}
 }
 
-// slotCame is told that the slot which a read asked about ahead has arrived. Chains that it wakes get time to answer.
-func (s *readings) slotCame(r *read) {
-	now := s.cfg.Now()
-	for i := range r.inquiries {
-		q, at := &r.inquiries[i], now
-		if q.since = now; !q.prompted.IsZero() && s.lastWork[q.chain] == r.slot {
-			at = now.Add(max(leastNudge, 2*s.toAnswer.Mean()))
-		}
-		s.asked.Restart(q.request, at)
-	}
-}
-
 // widen asks all of the chain's executors that have not been asked.
 func (s *readings) widen(q *inquiry) {
-	if !q.read.ahead {
-		q.widened = true
-		s.prompt(q, s.executors.of(q.chain))
-	}
+	q.widened = true
+	s.prompt(q, s.executors.of(q.chain))
 }
 
 func (s *readings) prompt(q *inquiry, executors []uint8) {
 	for _, executor := range executors {
 		if q.asked.Add(executor) && !q.answered.Has(executor) {
-			s.post(q, executor, false)
+			s.post(q, executor)
 		}
 	}
 }
 
-func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
-	r, at := q.read, address{s.net.Executors(q.chain).Nodes[executor], lazy}
+func (s *readings) post(q *inquiry, executor uint8) {
+	r, at := q.read, s.net.Executors(q.chain).Nodes[executor]
 	q.owing.Add(executor)
 	box := s.boxes[at]
 	if box == nil {
@@ -209,7 +177,7 @@ func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
 		s.filled = append(s.filled, at)
 	}
 	box.Reads = append(box.Reads, wire.Read{
-		Request: q.request, Caller: r.alias, Slot: r.slot, Time: r.time, Ahead: r.ahead,
+		Request: q.request, Caller: r.alias, Slot: r.slot, Time: r.time,
 		Provisional: r.Mode == ReadProvisional, Question: r.Questions[q.index].Question,
 	})
 }
@@ -217,13 +185,10 @@ func (s *readings) post(q *inquiry, executor uint8, lazy bool) {
 func (s *readings) endTurn(now time.Time) {
 	s.asked.EndTurn(now)
 	for _, at := range s.filled {
-		box, send := s.boxes[at], s.cfg.Send
-		if at.lazy {
-			send = s.cfg.SendLazy
-		}
+		box := s.boxes[at]
 		all := box.Reads
 		for box.Reads = range slices.Chunk(all, maxAskedReads) {
-			send(box, at.to)
+			s.cfg.Send(box, at)
 		}
 		clear(all)
 		box.Reads = all[:0]
@@ -314,7 +279,7 @@ func sameReading(a, b *wire.Reading) bool {
 func (s *readings) blame(q *inquiry, v *version) {
 	helpers := v.from
 	for i, id := range s.net.Executors(q.chain).Nodes {
-		if !q.answered.Has(uint8(i)) && s.heard[id].After(q.since) {
+		if !q.answered.Has(uint8(i)) && s.heard[id].After(q.opened) {
 			helpers.Add(uint8(i))
 		}
 	}
@@ -327,8 +292,8 @@ func (s *readings) settle(q *inquiry, v *version, signatures []wire.TreeSignatur
 	}
 	if q.widened {
 		s.blame(q, v)
-	} else if !q.read.ahead { // an answer that needed no second try cannot teach a long wait
-		s.toAnswer.Observe(min(s.cfg.Now().Sub(q.since), longestSample))
+	} else { // an answer that needed no second try cannot teach a long wait
+		s.toAnswer.Observe(min(s.cfg.Now().Sub(q.opened), longestSample))
 	}
 	s.close(q, v)
 	q.settled = s.cfg.Now()

@@ -21,8 +21,8 @@ type View struct {
 	OrdersFrom wire.Time
 	// Final is Header with its proof. What it points to never changes.
 	Final *wire.FinalHeader
-	// Interval is the time between slots under load, which busy sequencers stretch.
-	Interval time.Duration
+	// Beat is the time between trains, and Interval is that under load. Crowded machines lengthen both.
+	Beat, Interval time.Duration
 	// RoundTrip is the time to the nearest quorum of sequencers and back.
 	RoundTrip time.Duration
 	// Wide is set if the sequencers are far apart.

@@ -1,0 +1,172 @@
+package gateway_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+// trainLog notes the blocks and the votes to notarize that honest sequencers send.
+type trainLog struct {
+	blocks    map[wire.View]*wire.Proposal
+	voted     map[wire.View]time.Duration // when the first vote left
+	nullified map[wire.View]bool
+	relayed   int
+}
+
+func (w *world) logTrains() *trainLog {
+	l := &trainLog{blocks: map[wire.View]*wire.Proposal{}, voted: map[wire.View]time.Duration{}, nullified: map[wire.View]bool{}}
+	w.Watch = func(_ *sim.Node, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			l.blocks[m.Block.Header.View] = m
+		case *wire.RelayedShares:
+			l.relayed++
+		case *wire.Vote:
+			if view := m.Ballot.View; m.Ballot.Kind == wire.Nullify {
+				l.nullified[view] = true
+			} else if m.Ballot.Kind == wire.Notarize && l.voted[view] == 0 {
+				l.voted[view] = w.Elapsed()
+			}
+		}
+	}
+	return l
+}
+
+func (w *world) sendDecided() *attempt {
+	w.sender = sig.NewKey(sig.Seed{1, byte(w.salt)})
+	defer func() { w.sender = nil }()
+	return w.submit(0, w.decidedBy(2, add(1), add(2)))
+}
+
+func TestABundleWithADecidingLegTakesOneVote(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.commits(time.Second, w.sendDecided())
+	w.Run(time.Second)
+	l := w.logTrains()
+	a := w.sendDecided()
+	w.commits(time.Second, a)
+	require.Len(t, l.blocks, 3)
+	require.Len(t, l.voted, 1)
+	require.Zero(t, l.relayed, "each report goes straight to the leader that waits for it")
+	first := slices.Min(slices.Collect(maps.Keys(l.blocks)))
+	require.Empty(t, l.blocks[first].Block.Body.Batches[0].Signers, "it was proposed on a hint")
+	require.NotZero(t, l.voted[first+2])
+}
+
+func TestNoVoteLeavesBeforeTheCertificate(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.Run(time.Second)
+	l, until := w.logTrains(), w.Elapsed()+15*time.Millisecond
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Certificate); ok && w.Elapsed() < until {
+			w.After(until-w.Elapsed(), func() { from.Send(m, to.ID) })
+			return nil
+		}
+		return m
+	}
+	a := w.sendDecided()
+	w.Run(14 * time.Millisecond)
+	require.Len(t, l.blocks, 3, "the whole train has run")
+	require.Empty(t, l.voted)
+	w.commits(10*time.Millisecond, a)
+}
+
+func TestAThriftyTrainDecidesWhileTheNextBatchesAreStored(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	for _, n := range w.Nodes() {
+		n.Busy = true
+	}
+	w.loadFully()
+	var attempts []*attempt
+	send := func(count int) {
+		for attempts = nil; len(attempts) < count; w.Run(7 * time.Millisecond) {
+			attempts = append(attempts, w.sendDecided())
+		}
+		w.commits(time.Second, attempts...)
+	}
+	send(100)
+	l, began := w.logTrains(), w.Elapsed()
+	send(200)
+	interval := w.Network.Params.SlotInterval()
+	require.InDelta(t, int((w.Elapsed()-began)/interval), len(l.voted), 3, "one vote in each beat")
+	for _, p := range l.blocks {
+		for _, batch := range p.Block.Body.Batches {
+			require.NotEmpty(t, batch.Signers)
+		}
+		require.Subset(t, []wire.ChainID{2}, p.Train.Ahead, "only the deciding chain runs a block twice")
+	}
+	for _, a := range attempts {
+		require.Less(t, a.last().Timing.Final-a.last().Timing.Saved, 2*interval, "it would take two beats otherwise")
+	}
+}
+
+// The second gateway's announcements are false: it never stores their batches.
+func TestFalseHintsCostAShareOfTimeThatShrinks(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	liar, n := w.Node(w.Network.Gateways().Nodes[1]), w.Network
+	l := w.logTrains()
+	failedViews := func(d time.Duration) int {
+		clear(l.nullified)
+		var attempts []*attempt
+		for ; d > 0; d -= 50 * time.Millisecond {
+			head := w.send(add(1))
+			w.commits(time.Second, head)
+			liar.Send(&wire.Announcement{BatchHeader: wire.BatchHeader{
+				Lane: wire.Lane{Gateway: 1, Nonce: w.Rand.Uint64()}, LastSlot: head.last().Place.Slot + 50, Coding: n.CodingFor(1),
+				Sections: []wire.SectionRef{{Chain: 2, Length: 100}},
+			}}, n.Sequencers().Nodes...)
+			attempts = append(attempts, w.stream(50*time.Millisecond, 25*time.Millisecond, add(1), add(2))...)
+		}
+		w.commits(time.Second, attempts...)
+		return len(l.nullified)
+	}
+	first := failedViews(4 * time.Second)
+	require.Positive(t, first)
+	require.LessOrEqual(t, 2*failedViews(8*time.Second), first, "twice the time has half the failures")
+}
+
+func TestATrainWhoseLastBlockReachesFewKeepsTheOthers(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.commits(time.Second, w.sendDecided())
+	w.Run(time.Second)
+	l := w.logTrains()
+	var last wire.View
+	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok && len(l.blocks) == 3 {
+			last = p.Block.Header.View
+		} else if v, ok := m.(*wire.Vote); ok && v.Ballot.View == last && v.Ballot.Kind == wire.Notarize {
+			return nil
+		}
+		return m
+	}
+	w.commits(2*time.Second, w.sendDecided())
+	require.True(t, l.nullified[last])
+	require.False(t, l.nullified[last-1] || l.nullified[last-2])
+}
+
+// A train has three slots, and patience and deadlines count slots.
+func TestAnOpenBundleGetsAWholeIntervalForEachSlot(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	params := w.Network.Params
+	l := w.logTrains()
+	w.stream(200*time.Millisecond, 2*time.Millisecond, add(1), add(2))
+	w.isolate(w.Network.Executors(2), true)
+	stuck := w.send(add(1), add(2))
+	w.stream(time.Second, 2*time.Millisecond, add(1))
+	times := map[wire.Slot]time.Time{}
+	for _, p := range l.blocks {
+		times[p.Block.Header.Slot] = p.Block.Header.Time.Std()
+	}
+	opened := stuck.last().Place.Slot
+	for _, slots := range []wire.Slot{params.Patience, 2 * params.Patience} {
+		require.GreaterOrEqual(t, times[opened+slots].Sub(times[opened]), time.Duration(slots)*params.SlotInterval(), "%d slots", slots)
+	}
+}

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/wire"
+)
+
+// Bundles follows the bundles that have some of their verdicts. This is no rule of the log: leaders go by it, to know whose
+// verdict comes next, and to keep the waits that count slots from ending early. The zero value knows of no bundle.
+type Bundles struct {
+	byID   map[wire.ID]*bundle
+	groups []*group // by ascending slot
+}
+
+type bundle struct {
+	lacks uint64 // a bit for each of its chains that has yet to say yes, or zero after a no
+	group *group
+}
+
+// group is the bundles whose first verdict followed a slot.
+type group struct {
+	slot wire.Slot
+	time wire.Time
+	ids  []wire.ID
+	open int
+}
+
+// Observe takes a block that is likely to become final, and may take it again. It returns in order the chains of the
+// bundles that the block ends, and the chains whose verdict is now the only one that a bundle lacks.
+func (b *Bundles) Observe(parent *State, block *wire.Block) (ended, last []wire.ChainID) {
+	for len(b.groups) > 0 && b.groups[0].slot+parent.registry.Params.Deadline < parent.Slot {
+		for _, id := range b.groups[0].ids {
+			delete(b.byID, id)
+		}
+		b.groups[0], b.groups = nil, b.groups[1:]
+	}
+	reports := block.Body.Reports
+	for i := range reports {
+		for j := range reports[i].Verdicts {
+			b.count(parent, reports[i].Chain, &reports[i].Verdicts[j])
+		}
+	}
+	for i := range reports {
+		for j := range reports[i].Verdicts {
+			v := &reports[i].Verdicts[j]
+			if lacks := b.byID[v.ID].lacks; lacks == 0 {
+				ended = wire.WithChains(ended, v.Chains...)
+			} else if at := bits.TrailingZeros64(lacks); lacks == 1<<at && at < len(v.Chains) {
+				last = wire.WithChains(last, v.Chains[at])
+			}
+		}
+	}
+	return ended, last
+}
+
+func (b *Bundles) count(parent *State, chain wire.ChainID, v *wire.Verdict) {
+	known := b.byID[v.ID]
+	if known == nil {
+		known = b.open(parent, v)
+	}
+	if known.lacks == 0 {
+		return
+	}
+	if v.Reason.Cause != wire.Committed {
+		known.lacks = 0
+	} else if at := slices.Index(v.Chains, chain); at >= 0 {
+		known.lacks &^= 1 << at
+	}
+	if known.lacks == 0 {
+		known.group.open--
+	}
+}
+
+func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
+	if len(b.groups) == 0 || b.groups[len(b.groups)-1].slot < parent.Slot {
+		b.groups = append(b.groups, &group{slot: parent.Slot, time: parent.Time})
+	}
+	if b.byID == nil {
+		b.byID = map[wire.ID]*bundle{}
+	}
+	g := b.groups[len(b.groups)-1]
+	opened := &bundle{lacks: 1<<len(v.Chains) - 1, group: g}
+	if g.ids, b.byID[v.ID] = append(g.ids, v.ID), opened; opened.lacks != 0 {
+		g.open++
+	}
+	return opened
+}
+
+// Gap is the time that should pass between a slot and the next. It is at least the LeastGap.
+//
+// A call's patience and a bundle's deadline count slots, and a train has several. So once a bundle has been open for a
+// third of the patience, slots slow down until each since its start has had a whole interval. They have caught up by the
+// time that the first call which waits for the bundle runs out of patience.
+func (b *Bundles) Gap(s *State) time.Duration {
+	params, gap := s.registry.Params, s.LeastGap()
+	interval, quick := params.SlotInterval(), max(params.Patience/UsualTrain, 2*UsualTrain)
+	for _, g := range b.groups {
+		if g.slot+quick > s.Slot {
+			break
+		}
+		age := s.Slot + 1 - g.slot
+		if g.open == 0 || age > params.Deadline {
+			continue
+		}
+		owed := time.Duration(age) * interval
+		if age < params.Patience {
+			owed = time.Duration(params.Patience) * interval * time.Duration(age-quick) / time.Duration(params.Patience-quick)
+		}
+		gap = max(gap, min(g.time.Add(owed).Std().Sub(s.Time.Std()), interval*3/2))
+	}
+	return gap
+}

@@ -1,0 +1,102 @@
+package wire
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/codec"
+)
+
+// Only speed depends on the messages and fields in this file. None is signed, and any may be false.
+
+// Legs lists in order the chains that have legs of bundles in some batches.
+type Legs struct {
+	Voting   []ChainID // give a verdict as soon as they have run the batches
+	Feeding  []ChainID // those of them for whose yes a deciding leg waits
+	Deciding []ChainID // give theirs once the other legs have said yes
+}
+
+// Add takes in further legs.
+func (l *Legs) Add(other *Legs) {
+	l.Voting, l.Feeding = WithChains(l.Voting, other.Voting...), WithChains(l.Feeding, other.Feeding...)
+	l.Deciding = WithChains(l.Deciding, other.Deciding...)
+}
+
+// Announcement says that a gateway is storing a batch. A leader may propose the batch on that hint.
+type Announcement struct {
+	BatchHeader
+	Legs Legs
+}
+
+// Train is what a leader expects to follow its block.
+type Train struct {
+	// Legs has the verdicts that the next block waits for.
+	Legs
+	// Ahead lists in order the chains that are asked to run the block at once. The others report when it is final.
+	Ahead []ChainID
+	// More says that the next block follows at once, so that one vote can stand for both.
+	More bool
+}
+
+// Ran answers a ProposedSlice that is Awaited, and that has given no report.
+type Ran struct {
+	Slot     Slot
+	Reported Slot // of the sender's newest report
+}
+
+// Unproven tells the other sequencers that a vote has had to wait too long for a gateway's certificate.
+type Unproven struct{ Gateway uint8 }
+
+// Pace tells a follower of a change in how trains run. Until it comes, the zero value holds.
+type Pace struct {
+	BeatMicros uint32    // the time between trains, or zero for the SlotInterval
+	Thrifty    bool      // leaders take no batch on a hint
+	Skipped    MemberSet // the sequencers whose turns to lead are passed over
+}
+
+// Code implements codec.Value.
+func (l *Legs) Code(c *codec.Coder) {
+	codec.Uints(c, &l.Voting, MaxChains)
+	codec.Uints(c, &l.Feeding, MaxChains)
+	codec.Uints(c, &l.Deciding, MaxChains)
+}
+
+// Code implements codec.Value.
+func (a *Announcement) Code(c *codec.Coder) {
+	a.BatchHeader.Code(c)
+	a.Legs.Code(c)
+}
+
+// Code implements codec.Value.
+func (t *Train) Code(c *codec.Coder) {
+	t.Legs.Code(c)
+	codec.Uints(c, &t.Ahead, MaxChains)
+	c.Bool(&t.More)
+}
+
+// Code implements codec.Value.
+func (r *Ran) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Slot)
+	codec.Uint(c, &r.Reported)
+}
+
+// Code implements codec.Value.
+func (u *Unproven) Code(c *codec.Coder) { codec.Uint(c, &u.Gateway) }
+
+// Code implements codec.Value.
+func (p *Pace) Code(c *codec.Coder) {
+	codec.Uint(c, &p.BeatMicros)
+	c.Bool(&p.Thrifty)
+	for i := range p.Skipped {
+		codec.Uint(c, &p.Skipped[i])
+	}
+}
+
+// WithChains adds to an ascending list the chains that it lacks.
+func WithChains(list []ChainID, chains ...ChainID) []ChainID {
+	for _, chain := range chains {
+		if at, found := slices.BinarySearch(list, chain); !found {
+			list = slices.Insert(list, at, chain)
+		}
+	}
+	return list
+}
