@@ -44,6 +44,9 @@ var orderFile []byte
 //go:embed errands.toml
 var errandsFile []byte
 
+//go:embed trains.toml
+var trainsFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -78,13 +81,13 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order, zones, errands struct {
+	var file, ahead, losses, eras, order, zones, errands, trains struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
 		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
 		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones),
-		tomlfile.Decode("errands.toml", errandsFile, &errands))
+		tomlfile.Decode("errands.toml", errandsFile, &errands), tomlfile.Decode("trains.toml", trainsFile, &trains))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -103,7 +106,10 @@ func Bugs() ([]Bug, error) {
 	for i := range errands.Bugs {
 		errands.Bugs[i].WhyNoWorkload, errands.Bugs[i].firstSeed = "no workload has errands", simulate.FirstErrands
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs), err
+	for i := range trains.Bugs {
+		trains.Bugs[i].WhyNoWorkload = "no workload gives a false hint"
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs), err
 }
 
 // Edits lists all that the bug changes.
