@@ -149,8 +149,6 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 			wait(expected, parent.seen.Add(p.interval()))
 			return c
 		}
-	case thrifty && leads && !scarce && p.decides(parent, has && !now.Before(first), expected):
-		return call{by: parent.seen, verdicts: true}
 	case !first.IsZero():
 	case leads && !scarce && !p.loaded() && p.pool.HasVerdicts(parent.state): // under load they go with the next batches
 		wait(p.lacks(parent, train.Voting, true), parent.seen.Add(p.verdictTime()))
@@ -163,17 +161,6 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 	return c
 }
 
-// decides reports whether a thrifty train should open with verdicts, so that deciding legs run while its batches are stored.
-func (p *pacemaker) decides(parent *candidate, certified, storing bool) bool {
-	train := &parent.train
-	if (!certified && (!storing || p.lacks(parent, train.Feeding, false))) || !p.goesOn(parent.block.Header.View+1) {
-		return false
-	}
-	runsAhead := func(chain wire.ChainID) bool { return p.trains.misses[chain] < maxMisses }
-	return slices.ContainsFunc(train.Deciding, runsAhead) && p.pool.HasVerdicts(parent.state) &&
-		slices.ContainsFunc(train.Feeding, func(chain wire.ChainID) bool { return !p.owes(parent, chain) })
-}
-
 // goesOn reports whether this node's block in a view can be followed at once.
 func (p *pacemaker) goesOn(view wire.View) bool {
 	now := p.cfg.Now()
@@ -181,7 +168,7 @@ func (p *pacemaker) goesOn(view wire.View) bool {
 }
 
 // plan completes this node's proposal with what it expects to follow. The pool has listed the legs of its batches.
-func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal, opens bool) {
+func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	train := &proposal.Train
 	proposal.IntervalMicros = uint32(p.wish().Microseconds())
 	last := p.follow(c, parent, proposal)
@@ -189,7 +176,7 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal, opens bo
 		return
 	}
 	for _, chain := range parent.train.Voting {
-		if ahead := slices.Contains(parent.train.Ahead, chain); (parent.train.More || opens) && p.owes(parent, chain) {
+		if ahead := slices.Contains(parent.train.Ahead, chain); parent.train.More && p.owes(parent, chain) {
 			if ahead {
 				p.trains.misses[chain]++
 			}
@@ -198,15 +185,12 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal, opens bo
 	}
 	train.Voting = wire.WithChains(train.Voting, last...)
 	missing := func(chain wire.ChainID) bool { return p.trains.misses[chain] >= maxMisses }
-	switch {
-	case !p.thrifty():
-		train.Ahead = wire.WithChains(slices.Clone(train.Voting), train.Deciding...)
-	case opens:
-		train.Ahead = slices.DeleteFunc(last, func(chain wire.ChainID) bool { return !slices.Contains(parent.train.Deciding, chain) })
-	default: // only so that they can show that they are back
+	if p.thrifty() { // only so that they can show that they are back
 		train.Ahead = slices.DeleteFunc(slices.Clone(train.Deciding), func(chain wire.ChainID) bool { return !missing(chain) })
+	} else {
+		train.Ahead = wire.WithChains(slices.Clone(train.Voting), train.Deciding...)
 	}
-	follows := opens || slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
+	follows := slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
 		return !missing(chain) && slices.Contains(train.Ahead, chain)
 	})
 	train.More = follows && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
@@ -225,7 +209,7 @@ func (p *pacemaker) follow(c, parent *candidate, proposal *wire.Proposal) (last 
 		return slices.Compact(chains)
 	}
 	c.train = wire.Train{
-		Legs:  wire.Legs{Voting: known(c.train.Voting), Feeding: known(c.train.Feeding), Deciding: known(c.train.Deciding)},
+		Legs:  wire.Legs{Voting: known(c.train.Voting), Deciding: known(c.train.Deciding)},
 		Ahead: known(c.train.Ahead), More: c.train.More && c.place+1 < maxTrain,
 	}
 	c.ends, last = p.trains.bundles.Observe(parent.state, c.block)

@@ -79,7 +79,7 @@ func TestNoVoteLeavesBeforeTheCertificate(t *testing.T) {
 	w.commits(10*time.Millisecond, a)
 }
 
-func TestAThriftyTrainDecidesWhileTheNextBatchesAreStored(t *testing.T) {
+func TestAThriftyTrainTakesNoHintsAndRunsNothingTwice(t *testing.T) {
 	w := newWorld(t, shippedSlots)
 	for _, n := range w.Nodes() {
 		n.Busy = true
@@ -101,10 +101,7 @@ func TestAThriftyTrainDecidesWhileTheNextBatchesAreStored(t *testing.T) {
 		for _, batch := range p.Block.Body.Batches {
 			require.NotEmpty(t, batch.Signers)
 		}
-		require.Subset(t, []wire.ChainID{2}, p.Train.Ahead, "only the deciding chain runs a block twice")
-	}
-	for _, a := range attempts {
-		require.Less(t, a.last().Timing.Final-a.last().Timing.Saved, 2*interval, "it would take two beats otherwise")
+		require.Empty(t, p.Train.Ahead)
 	}
 }
 

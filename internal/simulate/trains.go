@@ -99,7 +99,7 @@ func (c *crook) bluff(s *submission) {
 // anyLegs also names chains that there are not, in any order.
 func (r *run) anyLegs() wire.Legs {
 	draw := func() []wire.ChainID { return some(r, shuffled(r, append(r.traffic.chains(), 0, 999))) }
-	return wire.Legs{Voting: draw(), Feeding: draw(), Deciding: draw()}
+	return wire.Legs{Voting: draw(), Deciding: draw()}
 }
 
 // bluffer is a sequencer whose hints are all false: what follows its blocks, which batches are certified, whose certificates

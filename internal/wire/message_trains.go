@@ -11,13 +11,12 @@ import (
 // Legs lists in order the chains that have legs of bundles in some batches.
 type Legs struct {
 	Voting   []ChainID // give a verdict as soon as they have run the batches
-	Feeding  []ChainID // those of them for whose yes a deciding leg waits
 	Deciding []ChainID // give theirs once the other legs have said yes
 }
 
 // Add takes in further legs.
 func (l *Legs) Add(other *Legs) {
-	l.Voting, l.Feeding = WithChains(l.Voting, other.Voting...), WithChains(l.Feeding, other.Feeding...)
+	l.Voting = WithChains(l.Voting, other.Voting...)
 	l.Deciding = WithChains(l.Deciding, other.Deciding...)
 }
 
@@ -56,7 +55,6 @@ type Pace struct {
 // Code implements codec.Value.
 func (l *Legs) Code(c *codec.Coder) {
 	codec.Uints(c, &l.Voting, MaxChains)
-	codec.Uints(c, &l.Feeding, MaxChains)
 	codec.Uints(c, &l.Deciding, MaxChains)
 }
 
