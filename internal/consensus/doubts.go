@@ -13,7 +13,7 @@ import (
 // Any sequencer's word is enough, since a gateway could be late with only the voters that a quorum needs. A sequencer that
 // lies can so take the gain of hints away, and no more.
 const (
-	leastDoubt, mostDoubt = 250 * time.Millisecond, time.Minute
+	leastDoubt, mostDoubt = 250 * time.Millisecond, 64 * time.Second
 	// A doubt halves after forgiveDoubt times its length without a relapse.
 	forgiveDoubt = 8
 )
