@@ -103,7 +103,8 @@ import (
 //		Index  uint16 // its position in the block
 //		Root   Hash   // of the whole header
 //		Header BatchHeader
-//		// Signers are the storage nodes in its certificate, ascending. Only the overview has them.
+//		// Signers are the storage nodes in its certificate, ascending. Only the overview has them, and not for a
+//		// batch that was proposed before its certificate.
 //		Signers []uint8
 //	}
 //

@@ -1,24 +1,10 @@
 package wire
 
 import (
-	"slices"
-
 	"harborline.example/harborline/internal/codec"
 )
 
 // Only speed depends on the messages and fields in this file. None is signed, and any may be false.
-
-// Legs lists in order the chains that have legs of bundles in some batches.
-type Legs struct {
-	Voting   []ChainID // give a verdict as soon as they have run the batches
-	Deciding []ChainID // give theirs once the other legs have said yes
-}
-
-// Add takes in further legs.
-func (l *Legs) Add(other *Legs) {
-	l.Voting = WithChains(l.Voting, other.Voting...)
-	l.Deciding = WithChains(l.Deciding, other.Deciding...)
-}
 
 // Announcement says that a gateway is storing a batch. A leader may propose the batch on that hint.
 type Announcement struct {
@@ -53,12 +39,6 @@ type Pace struct {
 }
 
 // Code implements codec.Value.
-func (l *Legs) Code(c *codec.Coder) {
-	codec.Uints(c, &l.Voting, MaxChains)
-	codec.Uints(c, &l.Deciding, MaxChains)
-}
-
-// Code implements codec.Value.
 func (a *Announcement) Code(c *codec.Coder) {
 	a.BatchHeader.Code(c)
 	a.Legs.Code(c)
@@ -87,14 +67,4 @@ func (p *Pace) Code(c *codec.Coder) {
 	for i := range p.Skipped {
 		codec.Uint(c, &p.Skipped[i])
 	}
-}
-
-// WithChains adds to an ascending list the chains that it lacks.
-func WithChains(list []ChainID, chains ...ChainID) []ChainID {
-	for _, chain := range chains {
-		if at, found := slices.BinarySearch(list, chain); !found {
-			list = slices.Insert(list, at, chain)
-		}
-	}
-	return list
 }
