@@ -39,7 +39,7 @@ func overfillAHotKey(t *testing.T, pace func(*wire.Genesis)) {
 	for i := range 3000 {
 		w.sender = sig.NewKey(sig.Seed{1, byte(i)}) // one signer's legs would form no groups
 		flood = append(flood, w.holding("trade"))
-		w.Run(w.Network.Params.LeastGap() / 10)
+		w.Run(w.Network.Params.LeastGap() / 40)
 	}
 	w.caller = "another"
 	w.commits(500*time.Millisecond, w.holding("add"))
