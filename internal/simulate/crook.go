@@ -160,6 +160,11 @@ func (c *crook) order(lie string, list []dispersal.Section, tamper func(*wire.Ba
 	}
 	c.storing[header.Root()] = &wire.Certificate{Header: header}
 	c.lies[header.Root()] = lie
+	if rival := header; c.Chance(0.3) { // for the same place, and never stored
+		rival.LastSlot--
+		c.saw("lie/crook announces a rival")
+		c.machine.Send(&wire.Announcement{BatchHeader: rival}, some(c.run, n.Sequencers().Nodes)...)
+	}
 	if c.Apart != nil || c.Chance(0.5) {
 		c.machine.Send(&wire.Announcement{BatchHeader: header, Legs: c.anyLegs()}, some(c.run, n.Sequencers().Nodes)...)
 	}
