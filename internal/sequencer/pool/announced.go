@@ -74,7 +74,11 @@ func (p *Pool) Unproven(block *wire.Block) (gateways wire.MemberSet) {
 
 func (p *Pool) proves(h *wire.BatchHeader) bool {
 	b := p.batchAt(h)
-	if b == nil || !(b.valid || b.vouched || (b.announcement != nil && b.storing.Count() >= p.n.Group(b.Header.Coding.Group).Quorum)) {
+	if b == nil {
+		return false
+	}
+	stored := b.announcement != nil && b.storing.Count() >= p.n.Group(b.Header.Coding.Group).Quorum
+	if !b.valid && !b.vouched && !stored {
 		return false
 	}
 	return b.root == h.Root()
