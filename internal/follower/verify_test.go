@@ -91,3 +91,37 @@ func TestTheMACsOfALostBlockDoNotPutItInPlaceOfAKeptOne(t *testing.T) {
 	follow(sim.Recovered(w.Network, wire.Era{Kept: end})).Receive(sequencers.Nodes[0], &lost)
 	require.Empty(t, read)
 }
+
+// A kept block may come with the finalization of a lost descendant, whose MACs are true. That proves nothing of the descendant.
+func TestAKeptBlockDoesNotBringInALostDescendant(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.FullShape, sim.WithAdmin))
+	sequencers := w.Network.Sequencers()
+	for _, id := range sequencers.Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	w.AddEmptyStorage()
+	var read []wire.ProvenSlice
+	var added *sim.Node
+	follow := func(n *wire.Network) (r reader) {
+		added = w.Add(w.Network.Storage().Nodes[0], func(cfg node.Config) (node.Core, error) {
+			r.Follower = follower.New(cfg, follower.Options{EverySlot: true, Deliver: func(p *wire.ProvenSlice) { read = append(read, *p) }})
+			return r, nil
+		})
+		added.Network = n
+		require.NoError(t, added.Start())
+		return r
+	}
+	follow(w.Network)
+	w.Run(2 * time.Second)
+	kept, lost := read[len(read)-2], read[len(read)-1]
+	require.GreaterOrEqual(t, len(lost.MACs), sequencers.Quorum)
+
+	read = nil
+	r := follow(sim.Recovered(w.Network, wire.Era{Kept: wire.LogEnd{Final: wire.FinalHeader{Header: kept.Header, Finality: kept.Finality}}}))
+	kept.MACs, kept.Finality = lost.MACs, wire.Finality{Descendants: []wire.BlockHeader{lost.Header}, Votes: lost.Finality.Votes}
+	r.Receive(sequencers.Nodes[0], &kept)
+	require.Len(t, read, 1)
+	r.Receive(sequencers.Nodes[0], &lost)
+	require.NoError(t, added.Err)
+	require.Equal(t, kept.Header.Slot, r.Head())
+}
