@@ -58,7 +58,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		diskFull:       family.Gauge("disk_full", "1 while batches are refused for lack of room."),
 		diskHung:       family.Gauge("disk_hung", "1 while writes to the shards or the index do not end."),
 		lost:           family.Gauge("lost_batches", "Ordered batches that the node signed for and lacks."),
-		missed:         family.Gauge("missed_batches", "Ordered batches that the node lacks and did not sign for."),
+		missed:         family.Gauge("missed_batches", "Ordered batches that the node lacks and is not known to have signed for."),
 		gapSlots:       family.Gauge("gap_slots", "Past slots whose batches the node has yet to account for."),
 		unsettled:      family.Gauge("unsettled_batches", "Batches that are not yet in the index, nor dropped."),
 		unwrittenBytes: family.Gauge("unwritten_bytes", "Bytes of records that wait for a sync."),

@@ -94,7 +94,7 @@ func (n *Node) asksPeers() bool {
 // seekAccount asks for all that the node needs in order to know the fate of its old receipts.
 func (n *Node) seekAccount() {
 	s := &n.standing
-	waits := s.emptied || !n.cleared()
+	waits := s.emptied || s.unsure || !n.cleared()
 	if asks := n.asksPeers(); asks || waits || !n.openBatchesSettled() {
 		n.askGateways()
 		if asks {

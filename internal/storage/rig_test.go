@@ -43,6 +43,7 @@ type rig struct {
 	lastFull  wire.Slot
 	feeds     map[wire.NodeID]*feed
 	stalled   bool          // no slots are made
+	hinted    bool          // the slots list no signers
 	beat      time.Duration // that the log tells of, or zero
 	fitness   *wire.Fitness
 }
@@ -115,7 +116,9 @@ func (r *rig) order() {
 	for i, b := range r.certified {
 		ordered := wire.OrderedBatch{Index: uint16(i), Root: b.root, Header: b.stores[0].Header}
 		for _, e := range b.receipts {
-			ordered.Signers = append(ordered.Signers, e.Index)
+			if !r.hinted {
+				ordered.Signers = append(ordered.Signers, e.Index)
+			}
 		}
 		p.Slice.Batches, b.slot, r.lastFull = append(p.Slice.Batches, ordered), slot, slot
 	}
