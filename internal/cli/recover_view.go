@@ -121,7 +121,8 @@ func (v *surveyView) checkLoss(plan *recovery.Plan) {
 	}
 	if len(ahead) > 0 {
 		v.warn("The log went on to slot %d at least, as is known to %s. Those nodes will go back.", furthest, someOf(ahead))
-	} else if witness := v.survey.WitnessPast(v.survey.End); witness != nil {
+	}
+	if witness := v.survey.WitnessPast(v.survey.End); witness != nil {
 		v.warn("The log went further, as %s proves. If a sequencer has a later disk, backup or archive, start it from that first.",
 			v.survey.Network.Name(witness.ID))
 	}

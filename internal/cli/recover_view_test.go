@@ -48,3 +48,20 @@ func TestAPlanThatKeepsNoGatewaysURLSaysThatClientsNeedAFile(t *testing.T) {
 		require.Equal(t, needed, strings.Contains(steps.String(), "Give each client the file"))
 	}
 }
+
+// A restarted executor may report any slot between the end and the one that it can prove.
+func TestAPlanNamesTheProofOfALaterSlotWhateverSlotsNodesReport(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 1}, sim.WithAdmin)
+	final := func(slot wire.Slot) wire.FinalHeader {
+		return sim.Final(n, wire.BlockHeader{Slot: slot, View: wire.View(slot), Registry: n.Registry()})
+	}
+	later, id := final(200), n.Executors(1).Nodes[0]
+	witness := recovery.Survivor{
+		Node: recovery.Node{ID: id, Member: n.Member(id)}, LogState: &wire.LogState{Slot: 81, Finalization: later.Finality.Decision(&later.Header)},
+	}
+	s := &recovery.Survey{Network: n, Survivors: []recovery.Survivor{witness}, End: &recovery.End{LogEnd: &wire.LogEnd{Final: final(78)}, Network: n}}
+	for _, ahead := range [][]recovery.Survivor{nil, {witness}} {
+		plan := &recovery.Plan{Recovery: &wire.Recovery{Era: wire.Era{Kept: *s.End.LogEnd}}, Kept: n, Ahead: ahead}
+		require.Contains(t, strings.Join(viewSurvey(s, plan).Warnings, "\n"), "as "+n.Name(id)+" proves")
+	}
+}

@@ -29,6 +29,9 @@ A sequencer that would restart the log asks all executors and gateways, and wait
 A test on real processes found that. The plan went by the slots that nodes report, and a restarted executor reports only how far it has replayed. A witness now gives the survey its finalization too, so this holds even
 while too few sequencers run for a roll call. A sequencer that has heard the proof also refuses a plan that claims to lose nothing. `scripts/recovery/run old-disks-hide-a-loss` holds it.
 
+**A third.** The plan named the proof only if no node reported a later slot. A restarted executor that had got a few slots past the end hid it behind "slot 81 at least", where it could prove 213.
+That case failed in 2 of 24 runs. I first blamed outcomes that were signed ahead, and then a nearly full disk, but the notes on the disks had the proof. The plan now says both.
+
 **Left.** If every witness is away, old disks are byte for byte an earlier blackout in which those nodes died, after which the log must go on. A call that is only saved has no witness on a disk.
 An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/faults.md#disks) have these.
 
