@@ -1,7 +1,7 @@
 # The steps of .ci/run and .ci/quick.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-mkdir -p bin/logs
+rm -rf bin/logs && mkdir -p bin/logs
 export PATH=$PATH:$PWD/bin
 
 # side_by_side runs steps at once. It shows each one's output when that ends, and fails if any did.
@@ -10,7 +10,7 @@ side_by_side() {
 	for step in "$@"; do
 		(
 			began=$SECONDS
-			trap 'status=$?; cat "bin/logs/$step"; echo "== $step: exit $status after $((SECONDS - began)) s"' EXIT
+			trap 'report "$step" $? $((SECONDS - began))' EXIT
 			("$step") >"bin/logs/$step" 2>&1
 		) &
 		pids+=($!)
@@ -18,6 +18,28 @@ side_by_side() {
 	for pid in "${pids[@]}"; do wait "$pid" || failed=1; done
 	return $failed
 }
+
+# report STEP STATUS SECONDS. A step that failed, and not through one of its own steps, is noted for the summary.
+report() {
+	cat "bin/logs/$1"
+	echo "== $1: exit $2 after $3 s" | tee -a bin/logs/times
+	[ "$2" = 0 ] || grep -q '^== [a-z0-9_]*: exit [1-9]' "bin/logs/$1" || echo "$1" >>bin/logs/failed
+}
+
+# The output is long, and a reader may be shown only its end. So that has each step's time, and then what failed.
+summary() {
+	local step
+	echo "== Summary" && sed 's/^== //' bin/logs/times | paste -sd ';'
+	[ -e bin/logs/failed ] || return 0
+	while read -r step; do
+		echo "== $step failed:"
+		{
+			grep -E -m 3 -A 25 -e '^ *--- FAIL|^(WRONG|NOT RUN|panic:|WARNING: DATA RACE)|^ *not ok' "bin/logs/$step" | head -n 50 || true
+			tail -n 8 "bin/logs/$step"
+		} | cut -c 1-300
+	done <bin/logs/failed
+}
+trap summary EXIT
 
 # download runs a command that needs a registry, which may be out of reach for a moment.
 download() { "$@" || { sleep 10 && "$@"; } || { sleep 60 && "$@"; }; }
