@@ -3,6 +3,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 rm -rf bin/logs && mkdir -p bin/logs
 export PATH=$PATH:$PWD/bin
+as_root=
+[ "$(id -u)" = 0 ] || as_root=sudo
 
 # side_by_side runs steps at once. It shows each one's output when that ends, and fails if any did.
 side_by_side() {
@@ -52,8 +54,7 @@ install_go_tools() {
 }
 
 install_debian_packages() {
-	local tool missing=() as_root=
-	[ "$(id -u)" = 0 ] || as_root=sudo
+	local tool missing=()
 	for tool in chromium curl git openssl; do command -v $tool || missing+=("$tool"); done
 	PATH=$PATH:/usr/sbin command -v ip || missing+=(iproute2)
 	if [ ${#missing[@]} != 0 ] || ! command -v promtool; then download $as_root apt-get update -qq; fi
@@ -84,6 +85,11 @@ install_debian_packages() {
 WEED=$(command -v weed || echo "$PWD/bin/seaweedfs/bin/weed")
 install_s3_server() {
 	[ -x "$WEED" ] || download micromamba create -q -y -p "$PWD/bin/seaweedfs" -c conda-forge seaweedfs=4.18
+}
+
+install_kubernetes() {
+	[ -x bin/kubernetes/bin/etcd ] || download micromamba create -q -y -r "$PWD/bin/mamba-kubernetes" -p "$PWD/bin/kubernetes" -c conda-forge \
+		kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16
 }
 
 install_npm_packages() {
@@ -257,10 +263,12 @@ upgrade_from_9e40df52() {
 	scripts/upgrade 9e40df52 at-once 8600
 }
 
-upgrades() {
-	side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992
-	side_by_side upgrade_from_c054976b upgrade_from_9e40df52
-}
+early_upgrades() { side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992; }
+
+late_upgrades() { side_by_side upgrade_from_c054976b upgrade_from_9e40df52; }
+
+# The manual's page for Kubernetes, against a real control plane. Its pods run as another user, so it needs root.
+kubernetes() { $as_root env PATH="$PWD/bin/kubernetes/bin:$PATH" scripts/kubernetes/run; }
 
 # Each disaster on real processes, and the way back that the manual gives.
 recovery() {
@@ -272,9 +280,14 @@ all_workloads() {
 	side_by_side race_workloads
 }
 
-checker_then_upgrades() {
+checker_then_early_upgrades() {
 	side_by_side checker
-	upgrades
+	early_upgrades
+}
+
+late_upgrades_then_kubernetes() {
+	late_upgrades
+	side_by_side kubernetes
 }
 
 # Both of these compile the package for viem.

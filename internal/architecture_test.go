@@ -44,7 +44,7 @@ var layers = [][]string{
 	},
 	{
 		"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor",
-		"internal/observer", "observer",
+		"internal/observer", "observer", "internal/kubernetes",
 	},
 	{
 		"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples",

@@ -9,9 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"os"
 	"path"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +23,7 @@ import (
 	"github.com/aws/smithy-go"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/system"
 	"harborline.example/harborline/internal/textfile"
 )
 
@@ -37,12 +36,8 @@ type bucket struct {
 }
 
 func readCredentials(file string) (key aws.Credentials, err error) {
-	info, err := os.Stat(file)
-	if err != nil {
+	if err := system.CheckPrivate(file, 0o600); err != nil {
 		return key, err
-	}
-	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return key, fmt.Errorf("others can read %s; run: chmod 600 %[1]s", file)
 	}
 	text, err := textfile.Read(file)
 	key.AccessKeyID, key.SecretAccessKey, _ = strings.Cut(strings.TrimSpace(string(text)), ":")

@@ -26,7 +26,7 @@ func Commands() []*cobra.Command {
 		lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
 		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(), supplyCommand(),
-		changesCommand(), courierCommand(), errandsCommand(),
+		changesCommand(), courierCommand(), errandsCommand(), manifestsCommand(), markNewCommand(),
 	)
 }
 

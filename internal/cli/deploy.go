@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/kubernetes"
 	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet"
 	"harborline.example/harborline/internal/system"
@@ -52,8 +53,18 @@ func initCommand() *cobra.Command {
 		if len(zones) > 0 {
 			result["zones"] = zones
 		}
+		var manifests *kubernetes.Written
+		if topology.Kubernetes != nil {
+			if manifests, err = kubernetes.Write(args[1], apps.Catalog{}); err != nil {
+				return fmt.Errorf(`%s has the network, but not its manifests. Mend this, and run "harborline manifests": %w`, args[1], err)
+			}
+			result["manifests"] = manifests
+		}
 		return in.Print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Created network %s with %d nodes in %s.\n", network.ID, nodes, args[1])
+			if manifests != nil {
+				describeManifests(w, manifests)
+			}
 		})
 	})
 	cmd.Flags().BoolVar(&acceptZoneLoss, "accept-zone-loss", false, "create the network though the loss of a zone would stop some of it")

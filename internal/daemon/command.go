@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -14,12 +15,14 @@ import (
 
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/host"
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/wire"
 )
 
 // Command is the "node" command, which package localnet expects of every program that uses it.
 func Command(roles Roles) *cobra.Command {
 	var supervised, verbose bool
+	var files string
 	cmd := &cobra.Command{
 		Use:     "node FOLDER",
 		Short:   "Run one node from its folder",
@@ -27,6 +30,11 @@ func Command(roles Roles) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cmd.SilenceUsage = true
+			if files != "" {
+				if err := layout.LinkFiles(args[0], files); err != nil {
+					return fmt.Errorf("--files: %w", err)
+				}
+			}
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
 			options := &slog.HandlerOptions{Level: slog.LevelInfo}
@@ -50,6 +58,7 @@ func Command(roles Roles) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&supervised, "supervised", false, "exit when standard input closes")
+	cmd.Flags().StringVar(&files, "files", "", "first link the node's key, settings and genesis from this `folder`, such as a mounted Secret")
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log details")
 	return cmd
 }

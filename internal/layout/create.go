@@ -65,6 +65,11 @@ func Create(dir string, t *Topology) (*wire.Network, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if t.Kubernetes != nil {
+		if err := t.Kubernetes.write(dir); err != nil {
+			return nil, err
+		}
+	}
 	// This file comes last, and so marks a network that is whole.
 	return network, durable.WriteFile(filepath.Join(dir, GenesisFile), genesis, 0o644)
 }

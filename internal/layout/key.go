@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"harborline.example/harborline/internal/durable"
 	"harborline.example/harborline/internal/sig"
@@ -18,9 +19,8 @@ import (
 // erasedKey is what a key file holds once its key has retired. It is longer than a key, so that it covers one.
 const erasedKey = "This node's key lost its seat in the registry, and has been erased.\n"
 
-// ErrKeyMayRemain says that a key's file has been written over, on a file system that puts new bytes in new blocks.
-var ErrKeyMayRemain = errors.New("the retired key is out of its file, but this file system keeps old blocks, " +
-	"so destroy it yourself: wipe the disk's free space and its snapshots")
+// ErrKeyMayRemain says that a retired key lies where the node cannot erase it.
+var ErrKeyMayRemain = errors.New("destroy it yourself")
 
 // WriteKey stores a key where only its owner can read it.
 func WriteKey(path string, key *sig.Key) error {
@@ -62,7 +62,7 @@ func ReadKey(path string) (*sig.Key, error) {
 
 // EraseKey destroys the key in the folder of a node that has retired. Clients start from the genesis, so enough old
 // keys could show them a false history. It writes over the file, since removing it would only free its blocks.
-// Where that leaves the old blocks too, the error is an ErrKeyMayRemain.
+// Where that leaves the old blocks too, or the file is mounted read-only, the error is an ErrKeyMayRemain.
 func EraseKey(dir string) error {
 	path := filepath.Join(dir, keyFile)
 	_ = os.Chmod(path, 0o600) // it may be read-only; if this fails, so does what follows
@@ -71,11 +71,14 @@ func EraseKey(dir string) error {
 		_, err = file.WriteString(erasedKey)
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("the retired key in %s is mounted read-only, so %w: delete its source, such as a Secret", path, ErrKeyMayRemain)
+	} else if err != nil {
 		return fmt.Errorf("cannot erase the retired key, so destroy it yourself: %w", err)
 	}
 	if name := copiesOnWrite(path); name != "" {
-		return fmt.Errorf("%s is on %s: %w", dir, name, ErrKeyMayRemain)
+		return fmt.Errorf("%s is on %s: the retired key is out of its file, but this file system keeps old blocks, so %w: "+
+			"wipe the disk's free space and its snapshots", dir, name, ErrKeyMayRemain)
 	}
 	return nil
 }

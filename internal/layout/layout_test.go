@@ -202,7 +202,7 @@ func TestANodeMakesItsOwnKey(t *testing.T) {
 	require.Equal(t, layout.Settings{Listen: "0.0.0.0:9000", Admin: "127.0.0.1:9001"}, folder.Settings)
 	require.NoError(t, folder.Close())
 
-	require.NoError(t, os.Chmod(filepath.Join(own, "node.key"), 0o640))
+	require.NoError(t, os.Chmod(filepath.Join(own, "node.key"), 0o660))
 	_, err = layout.Open(own)
 	require.ErrorContains(t, err, "chmod 600")
 }

@@ -12,6 +12,7 @@
 //	nodes/shared-tail-0/    a shared executor (shared.go)
 //	chains/tickets/         the folders of executors that the genesis does not list, each named after its key
 //	registry                the proven changes, as the commands last saw them
+//	kubernetes.toml         how the network runs in a cluster, if it does
 package layout
 
 import (
@@ -66,6 +67,8 @@ type Topology struct {
 	SteadySlots bool `toml:"steady_slots,omitempty"`
 	// ObjectionSeconds, if set, is how long a chain's owner has to object when the admins appoint another.
 	ObjectionSeconds uint32 `toml:"objection_seconds,omitempty"`
+	// Kubernetes, if set, takes the place of all hosts.
+	Kubernetes *Kubernetes `toml:"kubernetes,omitempty"`
 	Retired
 }
 
@@ -119,7 +122,11 @@ func ReadTopology(path string, apps Bundled) (*Topology, error) {
 	if err := tomlfile.Read(path, t); err != nil {
 		return nil, err
 	}
-	if err := t.spread(); err != nil {
+	spread := t.spread
+	if t.Kubernetes != nil {
+		spread = t.spreadInCluster
+	}
+	if err := spread(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := t.Check(); err != nil {
@@ -129,6 +136,9 @@ func ReadTopology(path string, apps Bundled) (*Topology, error) {
 		if err := t.complete(&t.Chains[i], filepath.Dir(path), apps); err != nil {
 			return nil, fmt.Errorf("%s: chain %q: %w", path, t.Chains[i].Name, err)
 		}
+	}
+	if err := t.checkImages(apps); err != nil {
+		return nil, fmt.Errorf("%s: [kubernetes] %w", path, err)
 	}
 	if _, err := newPlan(t); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

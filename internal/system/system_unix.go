@@ -30,13 +30,18 @@ func Create(path string, mode fs.FileMode) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 }
 
-// CheckPrivate refuses a key's file that gives its group or others more than widest does.
+// CheckPrivate refuses a key's file that gives its group or others more than widest does. A file of root's may let its group read,
+// since that is how root hands a secret to another user, as in a mounted Secret.
 func CheckPrivate(path string, widest fs.FileMode) error {
 	info, err := os.Stat(path)
-	if err == nil && info.Mode().Perm()&0o077&^widest != 0 {
+	if err != nil {
+		return err
+	}
+	excess := info.Mode().Perm() & 0o077 &^ widest
+	if owner, _ := Owner(info); excess != 0 && (owner != 0 || excess != 0o040) {
 		return fmt.Errorf("%s is a private key that other users can get at: run chmod %o on it", path, widest)
 	}
-	return err
+	return nil
 }
 
 // Owner returns the numbers of the user and the group of a file of the real file system.
