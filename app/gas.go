@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"harborline.example/harborline/app/internal/appjson"
+	"harborline.example/harborline/internal/wire"
 )
 
 // GasCall is a decoded call of a virtual machine. An ordinary application never needs one.
@@ -78,6 +79,9 @@ func (c GasContext) EVM() EVMSetting {
 	c.readTime = true
 	return c.evm
 }
+
+// Rules are those under which the call runs.
+func (c GasContext) Rules() wire.Rules { return c.rules }
 
 // Read is Get without the copy. The bytes must not be changed, and are valid only until the call returns.
 func (c GasContext) Read(key string) []byte { return c.get(key) }

@@ -28,6 +28,7 @@ type world struct {
 	*apptest.Network
 	t                                           *testing.T
 	exchange, payments, cards, points, stranger *apptest.Chain
+	inUSD                                       []*apptest.Chain // whose unit is that asset
 }
 
 func newWorld(t *testing.T) *world {

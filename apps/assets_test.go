@@ -33,7 +33,7 @@ func newAssetWorld(t *testing.T) *world {
 }
 
 func (w *world) all() []*apptest.Chain {
-	return []*apptest.Chain{w.exchange, w.payments, w.cards, w.points, w.stranger}
+	return append([]*apptest.Chain{w.exchange, w.payments, w.cards, w.points, w.stranger}, w.inUSD...)
 }
 
 func (w *world) books(further ...*apptest.Chain) *books.Report { return w.booksOf(usd, further...) }

@@ -13,7 +13,8 @@ import (
 // Only the home knows the issuer and makes the asset. Any other chain exchanges it with the home alone, which takes back no more
 // than it sent there. So assets need no trust: a dishonest chain endangers only its own assets, and what was sent to it.
 //
-// All of an asset is in accounts. An application that holds some gives it to an account without a key, and uses Move.
+// All of an asset is in accounts. An application that holds some gives it to an account without a key, and uses Move. The
+// exceptions are a chain whose Unit it is, and an application without a bank, which uses ReceivePayment.
 type Asset string
 
 // MaxSymbolBytes bounds a symbol, which has lower-case letters, digits and underscores.
@@ -67,6 +68,9 @@ func (a Asset) Home() (app.ChainID, error) {
 
 // Balance reads what an account has on this chain, frozen or not.
 func (a Asset) Balance(r app.Reader, account app.Account) uint64 {
+	if a.isUnit(r) {
+		return Balances.Get(r, account)
+	}
 	return holdings.Get(r, holding{a, account})
 }
 
@@ -82,6 +86,13 @@ func (a Asset) Move(ctx *app.Context, from, to app.Account, amount app.Amount) e
 	}
 	if err := CheckRecipient(to); err != nil {
 		return err
+	}
+	if a.isUnit(ctx) {
+		if Balances.TakeAmount(ctx, from, amount) != nil {
+			return a.tooLittle(amount)
+		}
+		ctx.EmitUnlessZero(amount, EventAssetTransfer, assetTransfer{a, from, to, amount})
+		return Balances.AddAmount(ctx, to, amount)
 	}
 	if err := a.spend(ctx, from, amount); err != nil {
 		return err
@@ -106,9 +117,13 @@ func (a Asset) spend(ctx *app.Context, from app.Account, amount app.Amount) erro
 
 func (a Asset) take(ctx *app.Context, from app.Account, amount app.Amount) error {
 	if holdings.TakeAmountUncapped(ctx, holding{a, from}, amount) != nil {
-		return app.ErrInsufficient.Withf("the account has too little of %s%s", a, boundNote(amount))
+		return a.tooLittle(amount)
 	}
 	return nil
+}
+
+func (a Asset) tooLittle(amount app.Amount) error {
+	return app.ErrInsufficient.Withf("the account has too little of %s%s", a, boundNote(amount))
 }
 
 // credit adds what is new to this chain.
@@ -182,6 +197,8 @@ type AssetFlow struct {
 func (f AssetFlow) run(ctx *app.Context) error {
 	if _, err := f.Asset.Home(); err != nil {
 		return err
+	} else if f.Asset.isUnit(ctx) {
+		f.Asset = ownUnit
 	}
 	if err := receive(ctx, f.Asset, f.Receive); err != nil {
 		return err

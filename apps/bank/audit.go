@@ -30,6 +30,7 @@ type Tally struct {
 	Net      []int64       `json:"net,omitempty" doc:"sums that must cancel out, such as the positions in each market"`
 	Next     uint64        `json:"next" doc:"zero after the last page"`
 	Names    []app.Account `json:"names,omitempty"`
+	Unit     Asset         `json:"unit,omitempty" doc:"from audit_accounts: the asset that is the chain's unit, if any"`
 
 	fuel    int
 	scratch big.Int
@@ -67,7 +68,7 @@ func (t *Tally) Merge(page *Tally) {
 func (e Extension) audit(view *app.View, page Page) (*Tally, error) {
 	tally := NewTally()
 	if page.From == 0 {
-		tally.Locked = int64(reserve.Get(view, app.None{})) - reserveBase
+		tally.Locked = locked(view)
 		if first, known := firstValue.Get(view, app.None{}); known {
 			tally.First = &first
 		}
@@ -128,8 +129,9 @@ func (e Extension) auditAccounts(view *app.View, list AccountList) (*Tally, erro
 		return nil, app.ErrTooLarge.Withf("list at most %d accounts at a time", MaxAuditAccounts)
 	}
 	tally := NewTally()
+	tally.Unit = Unit(view)
 	for _, account := range list.Accounts {
-		if list.Asset == ownUnit {
+		if list.Asset == ownUnit || list.Asset == tally.Unit {
 			e.countAccount(view, account, tally)
 		} else {
 			tally.Accounts++

@@ -1,6 +1,6 @@
 // Package bank is the money that the example applications share: balances, and value that moves between chains.
 //
-// Its own unit of value is never made or destroyed after genesis. For money that is, see Asset. A chain locks what it sends, and issues only what a chain that it
+// Its own unit of value is never made or destroyed after genesis. For money that is, see Asset and Unit. A chain locks what it sends, and issues only what a chain that it
 // trusts has locked in the same bundle. So a chain that is trusted must be honest. Any other chain can return no more
 // than was sent to it, so it endangers only what it was given. Value can go back the way that it came, unless
 // Genesis.ReceiveOnly forbids it, and QueryReturnable tells how much that is.
@@ -112,7 +112,7 @@ func send(ctx *app.Context, asset Asset, list []Remittance) error {
 		switch {
 		case err != nil:
 		case asset == ownUnit:
-			err = lock(ctx, r.Chain, n, amount)
+			err = lock(ctx, r.Chain, &n, amount)
 		default:
 			err = asset.depart(ctx, r.Chain, n, amount)
 		}
@@ -133,7 +133,8 @@ func balanceIn(ctx *app.Context, asset Asset) uint64 {
 	return asset.Balance(ctx, ctx.Signer())
 }
 
-func lock(ctx *app.Context, to app.ChainID, n note, amount app.Amount) error {
+// lock names the asset in the note, if the chain's unit is one.
+func lock(ctx *app.Context, to app.ChainID, n *note, amount app.Amount) error {
 	if err := SpendAmount(ctx, amount); err != nil {
 		return err
 	}
@@ -141,14 +142,19 @@ func lock(ctx *app.Context, to app.ChainID, n note, amount app.Amount) error {
 		return err
 	}
 	if _, ok := trusted.Get(ctx, to); !ok {
-		if isSource(&ctx.View, to) {
-			return ErrOneWay.Withf("this chain takes value from chain %d, and sends it none", to)
+		var err error
+		if n.asset = Unit(ctx); n.asset != ownUnit {
+			_, err = n.asset.route(ctx, to)
+		} else if isSource(&ctx.View, to) {
+			err = ErrOneWay.Withf("this chain takes value from chain %d, and sends it none", to)
+		} else {
+			err = escrow.AddAmount(ctx, to, amount)
 		}
-		if err := escrow.AddAmount(ctx, to, amount); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	announceMove(ctx, EventSend, to, n, amount)
+	announceMove(ctx, EventSend, to, *n, amount)
 	return nil
 }
 
@@ -171,9 +177,11 @@ func receive(ctx *app.Context, asset Asset, list []Remittance) error {
 			return err
 		}
 		amount, err := n.amount(ctx)
-		switch {
+		switch expected := bytes.Equal(data, n.encode(new(noteText))); {
 		case err != nil:
-		case !bytes.Equal(data, n.encode(new(noteText))):
+		case !expected && asset == ownUnit:
+			err = acceptUnit(ctx, r.Chain, data, n, amount, &claimed)
+		case !expected:
 			err = ErrWrongPayment
 		case asset == ownUnit:
 			err = accept(ctx, r.Chain, n, amount, &claimed)
@@ -192,14 +200,12 @@ func accept(ctx *app.Context, from app.ChainID, n note, amount app.Amount, claim
 		if err := claim(ctx, amount, claimed); err != nil {
 			return err
 		}
+	} else if asset := Unit(ctx); asset != ownUnit {
+		return ErrWrongPayment.Withf("this chain's unit is %s, which its home pays with %s", asset, CallAssetSend)
 	} else if escrow.TakeAmount(ctx, from, amount) != nil {
 		return untrusted(ctx, from, amount)
 	}
-	if err := issue(ctx, n.To, amount); err != nil {
-		return err
-	}
-	announceMove(ctx, EventReceive, from, n, amount)
-	return nil
+	return issue(ctx, from, n, amount)
 }
 
 // claim takes an amount on another chain's word. claimed is how much the leg has taken so far.
@@ -227,12 +233,19 @@ func boundNote(amount app.Amount) string {
 	return fmt.Sprintf(". A leg that does not know an open amount needs its max, %d", amount.Max())
 }
 
-func issue(ctx *app.Context, to app.Account, amount app.Amount) error {
+func issue(ctx *app.Context, from app.ChainID, n note, amount app.Amount) error {
 	if err := reserve.TakeAmount(ctx, app.None{}, amount); err != nil {
 		return err
 	}
-	return Balances.AddAmount(ctx, to, amount)
+	if err := Balances.AddAmount(ctx, n.To, amount); err != nil {
+		return err
+	}
+	announceMove(ctx, EventReceive, from, n, amount)
+	return nil
 }
+
+// locked is what the chain has sent, less what it has received.
+func locked(view *app.View) int64 { return int64(reserve.Get(view, app.None{})) - reserveBase }
 
 // Spend takes from the signer's balance.
 func Spend(ctx *app.Context, amount uint64) error { return SpendAmount(ctx, app.Fixed(amount)) }
@@ -298,7 +311,8 @@ type Returnable struct {
 }
 
 func returnable(view *app.View, c Counterpart) (Returnable, error) {
-	if _, ok := trusted.Get(view, c.Chain); ok || isSource(view, c.Chain) {
+	home, err := Unit(view).Home()
+	if _, ok := trusted.Get(view, c.Chain); ok || isSource(view, c.Chain) || (err == nil && home == c.Chain) {
 		return Returnable{Amount: MaxClaim, Trusted: true}, nil
 	}
 	return Returnable{Amount: escrow.Get(view, c.Chain)}, nil

@@ -38,6 +38,10 @@ type Genesis struct {
 	ReceiveOnly []app.ChainID `json:"receive_only,omitempty" legacy:"-"`
 	// Assets are the first ones. Their issuers may create more, as may the first of Accounts.
 	Assets []FirstAsset `json:"assets,omitempty" legacy:"-"`
+	// Unit, if set, is another chain's asset, which this chain has in place of a unit of its own. It then lists no accounts, balance or
+	// chains. Its Operator, if it has one, takes the place of the first of Accounts.
+	Unit     Asset       `json:"unit,omitempty" legacy:"-"`
+	Operator app.Account `json:"operator,omitzero" legacy:"-"`
 	// App is the application's own data, for Extension.Genesis.
 	App json.RawMessage `json:"app,omitempty" legacy:"-"`
 
@@ -47,6 +51,9 @@ type Genesis struct {
 
 // Grant gives one of Accounts more value in Extension.Genesis, so that an audit expects it.
 func (g *Genesis) Grant(ctx *app.Context, to app.Account, amount uint64) error {
+	if g.Unit != ownUnit {
+		return fmt.Errorf("all of %s comes from its home, so the genesis can grant none", g.Unit)
+	}
 	g.granted += amount
 	return Balances.Add(ctx, to, amount)
 }
@@ -149,8 +156,13 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := g.fund(ctx); err != nil {
+	if err := g.takeUnit(ctx); err != nil {
 		return err
+	} else if err := g.fund(ctx); err != nil {
+		return err
+	}
+	if g.Operator != (app.Account{}) {
+		accounts = g.Operator[:]
 	}
 	page := uint64(0)
 	for listed := range slices.Chunk(accounts, rosterPage*accountBytes) {
@@ -169,7 +181,7 @@ func (e Extension) load(ctx *app.Context, data []byte) error {
 	if err == nil && len(g.App) > 0 && !g.appWasRead {
 		return errors.New(`the data has "app", which this program does not read: see bank.Genesis.DecodeApp`)
 	}
-	if g.Keyless == 0 && !quirk.Of(ctx).NoFirstValue { // an audit cannot tell keyless accounts from others
+	if g.Keyless == 0 && g.Unit == ownUnit && !quirk.Of(ctx).NoFirstValue { // an audit cannot tell keyless accounts from others
 		firstValue.Set(ctx, app.None{}, g.Balance*uint64(len(g.Accounts))+g.granted)
 	}
 	return err

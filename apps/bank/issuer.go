@@ -260,6 +260,8 @@ func (f Freeze) run(ctx *app.Context) error {
 		return err
 	} else if f.Account == (app.Account{}) {
 		return app.ErrBadArguments.Withf("the account is missing")
+	} else if f.Asset.isUnit(ctx) {
+		return ErrIsUnit
 	}
 	var want uint64
 	if !f.Lift {
@@ -307,7 +309,7 @@ type SupplyQuestion struct {
 
 // Supply answers it. Only Here is set on a chain that is not the home.
 type Supply struct {
-	Here   uint64      `json:"here" doc:"in this chain's accounts"`
+	Here   uint64      `json:"here" doc:"on this chain"`
 	Supply uint64      `json:"supply,omitempty" doc:"minted, less burnt"`
 	Issuer app.Account `json:"issuer,omitzero"`
 	Abroad []uint64    `json:"abroad,omitempty" doc:"what each of chains was sent, and has not returned"`
@@ -318,7 +320,9 @@ func supplyOf(view *app.View, q SupplyQuestion) (s Supply, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if s.Here = present.Get(view, q.Asset); home != view.Chain() {
+	if q.Asset.isUnit(view) {
+		return Supply{Here: uint64(-locked(view))}, nil
+	} else if s.Here = present.Get(view, q.Asset); home != view.Chain() {
 		return s, nil
 	}
 	s.Issuer, err = q.Asset.issuer(view)

@@ -52,10 +52,25 @@ func (n note) encode(room *noteText) []byte {
 	return append(strconv.AppendUint(append(text, `","amount":`...), n.Amount, 10), '}')
 }
 
-// decodeNote takes only the bytes that encode writes.
-func decodeNote(data []byte) (n note, ok bool) {
+// Note returns the message of a payment in the asset.
+func (a Asset) Note(p PaymentMessage) []byte {
+	return note{p.To, p.Amount, p.Open, a}.encode(new(noteText))
+}
+
+// ReadPayment returns what a message pays in the asset, and whether it is such a payment.
+func (a Asset) ReadPayment(data []byte) (PaymentMessage, bool) {
+	n, ok := decodeNote(a, data)
+	return PaymentMessage{n.To, n.Amount, n.Open}, ok
+}
+
+// decodeNote takes only the bytes that encode writes for the asset.
+func decodeNote(asset Asset, data []byte) (n note, ok bool) {
 	const digits = 2 * len(app.Account{})
-	rest, ok := bytes.CutPrefix(data, []byte(`{"to":"`))
+	start := `{"to":"`
+	if n.asset = asset; asset != ownUnit {
+		start = assetMessageStart + string(asset) + `","to":"`
+	}
+	rest, ok := bytes.CutPrefix(data, []byte(start))
 	if !ok || len(rest) < digits || n.To.UnmarshalText(rest[:digits]) != nil {
 		return n, false
 	}
@@ -68,7 +83,7 @@ func decodeNote(data []byte) (n note, ok bool) {
 }
 
 func isPayment(data []byte) bool {
-	_, ok := decodeNote(data)
+	_, ok := decodeNote(ownUnit, data)
 	return ok
 }
 
@@ -106,7 +121,7 @@ func receiveNote(ctx *app.Context, from app.ChainID) (n note, _ error) {
 	if err != nil {
 		return n, err
 	}
-	n, ok := decodeNote(data)
+	n, ok := decodeNote(ownUnit, data)
 	if !ok {
 		return n, app.ErrMessages.Withf("the message from chain %d is not a payment", from)
 	}
@@ -115,9 +130,12 @@ func receiveNote(ctx *app.Context, from app.ChainID) (n note, _ error) {
 
 // SendPayment has a chain with a bank issue an amount. Like ReceivePayment it changes no counter. A message cannot name
 // a scaled amount, so for one of those it needs the value.
-func SendPayment(ctx *app.Context, to app.ChainID, payee app.Account, amount app.Amount) (err error) {
-	n := note{To: payee, Open: amount.Name()}
-	if n.Open == "" {
+func SendPayment(ctx *app.Context, to app.ChainID, payee app.Account, amount app.Amount) error {
+	return sendNote(ctx, to, note{To: payee}, amount)
+}
+
+func sendNote(ctx *app.Context, to app.ChainID, n note, amount app.Amount) (err error) {
+	if n.Open = amount.Name(); n.Open == "" {
 		if n.Amount, err = amount.Value(); err != nil {
 			return err
 		}

@@ -41,7 +41,8 @@ const (
 )
 
 // At genesis the operator is given OperatorFunds, and quotes MaxSize lots on both sides of every market, at
-// OperatorSpread from the mark price. So each market can be traded from the first slot.
+// OperatorSpread from the mark price. So each market can be traded from the first slot. An exchange whose unit
+// is an asset has no money to give, and begins with empty books.
 const (
 	OperatorFunds  = 1_000_000_000_000_000
 	OperatorSpread = 20

@@ -59,14 +59,20 @@ func openMarkets(ctx *app.Context, g *bank.Genesis) error {
 	if len(g.Accounts) == 0 {
 		return ErrNoOperator
 	}
-	operator := g.Accounts[0]
-	if err := g.Grant(ctx, operator, OperatorFunds); err != nil {
-		return err
+	operator, funded := g.Accounts[0], g.Unit == ""
+	if funded {
+		if err := g.Grant(ctx, operator, OperatorFunds); err != nil {
+			return err
+		}
 	}
 	for id := range uint8(Markets) {
 		m := &market{ID: id, Mark: FirstMark(id), Operator: operator}
 		if !quirk.Of(ctx).NoStops {
 			m.Session = 1
+		}
+		if !funded {
+			m.save(ctx)
+			continue
 		}
 		for _, side := range []Side{Buy, Sell} {
 			quote := resting{owner: operator, price: firstQuote(id, side), size: MaxSize}

@@ -30,8 +30,6 @@ type Chain struct {
 	Accounts []app.Account
 	// Ask runs a query, and returns its JSON or an *app.Error. It is nil for a chain that is not to be examined.
 	Ask func(query string, args any) ([]byte, error)
-
-	bankless bool // it is known to have no bank
 }
 
 // Report is the books of an asset, or of the banks' own unit.
@@ -51,9 +49,11 @@ type Report struct {
 // Line is one chain's part of a Report.
 type Line struct {
 	Chain string `json:"chain"`
-	// Found is nil if the chain was not examined, or has no bank.
+	// Found is nil if the chain was not examined, or cannot count what is audited.
 	Found    *big.Int `json:"found,omitempty"`
 	Accounts int      `json:"accounts"`
+	// OwnBooks says that the chain holds the asset without a bank, as an EVM chain does. Found is then its own count of what has come and gone.
+	OwnBooks bool `json:"own_books,omitempty"`
 	// Expected is how much of an asset its home has there.
 	Expected uint64 `json:"expected,omitempty"`
 	// Locked is as in bank.Tally, for the banks' own unit. With Found it adds up to First, which older chains do not know.
@@ -63,6 +63,7 @@ type Line struct {
 	here     uint64
 	net      []int64
 	bankless bool
+	apart    bool // it has none of the banks' own unit, since its unit is an asset
 }
 
 // Count examines the chains, which must include an asset's home. Without an asset it counts the banks' own unit.
@@ -80,7 +81,7 @@ func count(asset bank.Asset, chains []Chain, parallel int) (*Report, error) {
 	var group errgroup.Group
 	group.SetLimit(parallel)
 	for i, c := range chains {
-		if r.Chains[i].Chain, r.Chains[i].bankless = c.Name, c.bankless; c.Ask != nil {
+		if r.Chains[i].Chain = c.Name; c.Ask != nil {
 			group.Go(func() error { return r.Chains[i].examine(asset, c, min(parallel, parallelPages)) })
 		}
 	}
@@ -156,24 +157,42 @@ func (c *Chain) tallyAccounts(asset bank.Asset, list []app.Account) (*bank.Tally
 	return total, nil
 }
 
-func (c *Chain) hasBank() (bool, error) {
-	_, err := c.tally(bank.QueryAuditAccounts, bank.AccountList{})
+// hasBank also returns the asset that is the chain's unit, if any.
+func (c *Chain) hasBank() (has bool, unit bank.Asset, _ error) {
+	page, err := c.tally(bank.QueryAuditAccounts, bank.AccountList{})
 	if errors.Is(err, app.ErrUnknownMethod) {
-		return false, nil
+		return false, "", nil
 	}
-	return true, err
+	return true, page.Unit, err
+}
+
+// examineOwnBooks is for a chain without a bank, whose holders no query lists.
+func (l *Line) examineOwnBooks(asset bank.Asset, c Chain) error {
+	if l.bankless = true; asset == "" {
+		return nil
+	}
+	var supply bank.Supply
+	if err := c.read(bank.QueryAssetSupply, bank.SupplyQuestion{Asset: asset}, &supply); errors.Is(err, app.ErrUnknownMethod) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l.OwnBooks, l.Found, l.here = true, new(big.Int).SetUint64(supply.Here), supply.Here
+	return nil
 }
 
 func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
-	if has, err := c.hasBank(); !has || err != nil {
-		l.bankless = !has
+	has, unit, err := c.hasBank()
+	if l.apart = asset == "" && unit != ""; err != nil || l.apart {
 		return err
+	} else if !has {
+		return l.examineOwnBooks(asset, c)
 	}
 	total, left := bank.NewTally(), map[app.Account]bool{}
 	for _, account := range c.Accounts {
 		left[account] = true
 	}
-	for more := asset == ""; more; more = total.Next != 0 {
+	for more := asset == unit; more; more = total.Next != 0 {
 		page, err := c.tally(bank.QueryAudit, bank.Page{From: total.Next, Names: true})
 		if err != nil {
 			return err
@@ -193,7 +212,7 @@ func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	var supply bank.Supply
 	if err == nil && asset != "" {
 		err = c.read(bank.QueryAssetSupply, bank.SupplyQuestion{Asset: asset}, &supply)
@@ -204,8 +223,10 @@ func (l *Line) examine(asset bank.Asset, c Chain, parallel int) error {
 	for _, page := range pages {
 		total.Merge(page)
 	}
-	l.Found, l.Accounts, l.Locked, l.net, l.here = total.Value, total.Accounts, total.Locked, total.Net, supply.Here
-	l.First = total.First
+	l.Found, l.Accounts, l.net, l.here = total.Value, total.Accounts, total.Net, supply.Here
+	if asset == "" {
+		l.Locked, l.First = total.Locked, total.First
+	}
 	return nil
 }
 
@@ -224,7 +245,9 @@ func (r *Report) judge() {
 	expected, locked, whole, allBanks := new(big.Int), new(big.Int), true, true
 	for _, l := range r.Chains {
 		want := new(big.Int).SetUint64(l.Expected)
-		if expected.Add(expected, want); l.Found == nil {
+		if expected.Add(expected, want); l.apart {
+			continue
+		} else if l.Found == nil {
 			if whole, allBanks = false, allBanks && l.bankless; l.bankless && l.Expected > 0 {
 				fault("%s was sent %d, but has no bank that could count it", l.Chain, l.Expected)
 			}

@@ -101,6 +101,8 @@ type followed struct {
 	Chain
 	known *Accounts
 	until client.Slot
+	// counted says that its bank holds what is audited, and inUnit that it does so as its unit.
+	counted, inUnit bool
 }
 
 func (a *auditor) ask(ctx context.Context, chain, query string, args any) (answer json.RawMessage, _ error) {
@@ -121,10 +123,9 @@ func (a *auditor) catchUp(ctx context.Context) error {
 	for _, chain := range a.chains {
 		if chain.Ask != nil && chain.until == 0 {
 			probes.Go(func() error {
-				has, err := chain.hasBank()
-				if !has {
-					chain.Ask, chain.bankless = nil, true
-				}
+				has, unit, err := chain.hasBank()
+				chain.inUnit = unit == a.asset
+				chain.counted = has && (chain.inUnit || a.asset != "")
 				return err
 			})
 		}
@@ -133,7 +134,7 @@ func (a *auditor) catchUp(ctx context.Context) error {
 		return err
 	}
 	for _, chain := range a.chains {
-		if chain.Ask != nil && chain.until < a.slot {
+		if chain.counted && chain.until < a.slot {
 			banks = append(banks, chain)
 		}
 	}
@@ -166,11 +167,11 @@ func (a *auditor) follow(ctx context.Context, chain *followed) error {
 }
 
 func (a *auditor) note(chain *followed, outcome *client.ChainOutcome) {
-	if a.asset == "" {
+	if chain.inUnit {
 		chain.known.Found[outcome.Signer] = true
 	}
 	for _, event := range outcome.Events {
-		if a.asset != "" && !slices.Contains(credits, event.Name) {
+		if !chain.inUnit && !slices.Contains(credits, event.Name) {
 			continue
 		}
 		for _, text := range accountText.FindAll(event.Data, -1) {
@@ -182,5 +183,5 @@ func (a *auditor) note(chain *followed, outcome *client.ChainOutcome) {
 	}
 }
 
-// credits are the events without one of which no account gets any of an asset.
+// credits are the events without one of which no account gets any of an asset, unless that is its chain's unit.
 var credits = []string{bank.EventAssetMint, bank.EventAssetTransfer, bank.EventAssetReceive}

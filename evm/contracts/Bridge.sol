@@ -7,6 +7,7 @@ import {Create2} from "@openzeppelin/contracts/utils/Create2.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+import {CountedToken} from "./CountedToken.sol";
 import {HARBORLINE} from "./Harborline.sol";
 
 Bridge constant BRIDGE = Bridge(address(0x4843));
@@ -238,14 +239,8 @@ contract Vault {
     }
 }
 
-/// Stands for a token of another chain. Its supply is in two counters, so mints and burns do not wait for each other.
-contract Wrapped is IERC20Metadata {
-    string public name;
-    string public symbol;
-    uint8 public decimals;
-    mapping(address => uint256) public balanceOf;
-    mapping(address => mapping(address => uint256)) public allowance;
-
+/// Stands for a token of another chain.
+contract Wrapped is CountedToken {
     modifier onlyBridge() {
         require(msg.sender == address(BRIDGE), "wrapped: only the bridge may");
         _;
@@ -267,39 +262,5 @@ contract Wrapped is IERC20Metadata {
         debit(from, value);
         HARBORLINE.add("burnt", value);
         emit Transfer(from, address(0), value);
-    }
-
-    function totalSupply() external view returns (uint256) {
-        unchecked { return HARBORLINE.sum(address(this), "minted") - HARBORLINE.sum(address(this), "burnt"); }
-    }
-
-    function approve(address spender, uint256 value) external returns (bool) {
-        allowance[msg.sender][spender] = value;
-        emit Approval(msg.sender, spender, value);
-        return true;
-    }
-
-    function transfer(address to, uint256 value) external returns (bool) {
-        return move(msg.sender, to, value);
-    }
-
-    function transferFrom(address from, address to, uint256 value) external returns (bool) {
-        uint256 allowed = allowance[from][msg.sender];
-        require(allowed >= value, "wrapped: the allowance is too low");
-        if (allowed != type(uint256).max) allowance[from][msg.sender] = allowed - value;
-        return move(from, to, value);
-    }
-
-    function move(address from, address to, uint256 value) private returns (bool) {
-        require(to != address(0), "wrapped: the recipient is missing");
-        debit(from, value);
-        balanceOf[to] += value;
-        emit Transfer(from, to, value);
-        return true;
-    }
-
-    function debit(address from, uint256 value) private {
-        require(balanceOf[from] >= value, "wrapped: the balance is too low");
-        balanceOf[from] -= value;
     }
 }

@@ -26,6 +26,15 @@ interface IHarborline {
     /// empty, the payment sets that open amount.
     function sendCoin(bytes32 account, string calldata name) external payable;
 
+    /// Returns the ERC-20 of an asset, by its whole name, and makes it unless it exists. It is at the same address on every chain.
+    function assetToken(string calldata asset) external returns (address);
+
+    /// Is for an asset's token alone. It pays an account on the asset's home, as sendCoin does.
+    function sendAsset(bytes32 account, uint64 value, string calldata name) external;
+
+    /// Is for an asset's token alone. It takes the next payment from the asset's home, which has a value or names an open amount.
+    function receiveAsset() external returns (address payee, uint64 value, string memory name);
+
     /// Adds to one of the caller's counters, modulo 2^256. Any number of open bundles can do so at once.
     function add(bytes32 counter, uint256 value) external;
 

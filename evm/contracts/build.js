@@ -1,5 +1,5 @@
-// Writes compiled/, which the Go package embeds. The code of a predeployed contract is in every chain's first state, so it may
-// never change: a test pins its hash.
+// Writes compiled/, which the Go package embeds. The code of a predeployed contract, and of an asset's token, enters chains' states,
+// so it may never change: a test pins its hash.
 import fs from 'node:fs'
 import { createRequire } from 'node:module'
 import path from 'node:path'
@@ -20,9 +20,10 @@ const input = {
 }
 const output = JSON.parse(require('solc').compile(JSON.stringify(input), { import: (p) => ({ contents: read(require.resolve(p)) }) }))
 for (const problem of output.errors ?? []) if (problem.severity === 'error') throw new Error(problem.formattedMessage)
-const { Bridge, IHarborline, TestToken } = Object.assign({}, ...Object.values(output.contracts))
+const { AssetToken, Bridge, IHarborline, TestToken } = Object.assign({}, ...Object.values(output.contracts))
 
-for (const [name, contract] of Object.entries({ Bridge, IHarborline, TestToken })) write(`${name}.json`, JSON.stringify(contract.abi))
+for (const [name, contract] of Object.entries({ AssetToken, Bridge, IHarborline, TestToken })) write(`${name}.json`, JSON.stringify(contract.abi))
+write('AssetToken.hex', AssetToken.evm.deployedBytecode.object)
 write('Bridge.hex', Bridge.evm.deployedBytecode.object)
 write('TestToken.hex', TestToken.evm.bytecode.object)
 

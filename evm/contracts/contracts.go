@@ -28,14 +28,18 @@ var Predeployed = map[common.Address][]byte{
 	Multicall3:      code("Multicall3"),
 }
 
+// AssetTokenCode is what the system contract puts at the address of an asset's token.
+var AssetTokenCode = code("AssetToken")
+
 // TestTokenCreation is the code that creates a TestToken.
 var TestTokenCreation = code("TestToken")
 
 // The contracts' interfaces.
 var (
-	SystemABI    = abiOf("IHarborline")
-	BridgeABI    = abiOf("Bridge")
-	TestTokenABI = abiOf("TestToken")
+	SystemABI     = abiOf("IHarborline")
+	BridgeABI     = abiOf("Bridge")
+	AssetTokenABI = abiOf("AssetToken")
+	TestTokenABI  = abiOf("TestToken")
 )
 
 //go:embed compiled

@@ -73,6 +73,7 @@ func (n network) addEVM(name string, gasPerSecond uint64, edits ...func(*machine
 	c := &chain{net: n, keys: resolve.Map{}}
 	c.setting = machine.Setting{Version: machine.Versions[0], Config: g.Config, ChainID: uint64(name[0]), State: c.keys.Get}
 	c.Chain = n.Add(name, c.setting.Version.Application().Under(n.rules), data, apptest.EVM(c.setting.ChainID, gasPerSecond))
+	c.setting.Rules, c.setting.Chain = n.rules, c.ID
 	g.FirstState(c.set)
 	c.pin(&g)
 	return c

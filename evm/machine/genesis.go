@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
@@ -33,9 +35,10 @@ type Config struct {
 	Coin         Coin           `json:"coin,omitzero"`
 }
 
-// Coin ties the native coin to that of a chain with a bank.
+// Coin ties the native coin to the unit of a chain with a bank, or to an asset.
 type Coin struct {
-	Chain      app.ChainID         `json:"chain"`
+	Chain      app.ChainID         `json:"chain,omitempty"` // for an Asset, ParseGenesis fills in its home
+	Asset      bank.Asset          `json:"asset,omitempty"`
 	WeiPerUnit math.HexOrDecimal64 `json:"weiPerUnit"`
 }
 
@@ -53,6 +56,10 @@ func (c *Config) Code(coder *codec.Coder) {
 	coder.Fixed(c.FeeRecipient[:])
 	codec.Uint(coder, &c.Coin.Chain)
 	codec.Uint(coder, &c.Coin.WeiPerUnit)
+	hasAsset := c.Coin.Asset != ""
+	if coder.Mark(0, &hasAsset); hasAsset {
+		coder.String((*string)(&c.Coin.Asset), maxAssetBytes)
+	}
 }
 
 // ConfigIn returns the Config that a chain's state holds.
@@ -72,11 +79,19 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := decoder.Decode(g); err != nil {
 		return nil, fmt.Errorf("an EVM chain's genesis data must be JSON in UTF-8, with known fields: %w", err)
 	}
+	if g.Coin.Asset != "" {
+		home, err := g.Coin.Asset.Home()
+		if err != nil {
+			return nil, fmt.Errorf("the coin: %w", err)
+		} else if g.Coin.Chain = cmp.Or(g.Coin.Chain, home); g.Coin.Chain != home {
+			return nil, fmt.Errorf("%s comes from chain %d: leave the coin's chain out", g.Coin.Asset, home)
+		}
+	}
 	switch {
 	case decoder.More():
 		return nil, errors.New("the genesis data has more than one JSON value")
 	case (g.Coin.Chain == 0) != (g.Coin.WeiPerUnit == 0):
-		return nil, errors.New("coin needs both chain and weiPerUnit")
+		return nil, errors.New("coin needs weiPerUnit, and a chain or an asset")
 	case g.GasLimit == 0:
 		return nil, errors.New("gasLimit must be positive")
 	}
@@ -86,6 +101,8 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 			return nil, fmt.Errorf("alloc lists %s, where every chain has a contract of its own", address)
 		case account.Balance.Sign() < 0:
 			return nil, fmt.Errorf("the balance of %s is negative", address)
+		case account.Balance.Sign() > 0 && g.Coin.Asset != "":
+			return nil, fmt.Errorf("all of %s comes from its home, so %s can begin with no balance", g.Coin.Asset, address)
 		case len(account.Code) == 0 && account.Nonce == 0 && len(account.Storage) > 0: // a contract could be created on top of it
 			return nil, fmt.Errorf("%s has storage, but neither code nor a nonce", address)
 		}

@@ -67,6 +67,7 @@ type legRun struct {
 
 	gas     uint64
 	spare   uint64   // what is left of spareGas
+	claimed uint64   // of assets
 	credits []credit // that follow the calls
 	records record.Records
 	result  record.LegResult
@@ -128,8 +129,29 @@ func (r *legRun) receivePayment() (credit, error) {
 	if coin.Chain == 0 {
 		return credit{}, app.ErrBadArguments.Withf("this chain's coin is tied to no other")
 	}
-	payee, amount, err := bank.ReceivePayment(r.ctx.Context, coin.Chain)
+	payee, amount, err := r.receive(coin.Asset, coin.Chain)
 	return credit{record.BalanceKey(record.AddressOf(payee)), amount, uint256.NewInt(uint64(coin.WeiPerUnit))}, err
+}
+
+// receive bounds the assets that the whole leg takes, since all legs add them to one counter.
+func (r *legRun) receive(asset bank.Asset, from app.ChainID) (app.Account, app.Amount, error) {
+	payee, amount, err := asset.ReceivePayment(r.ctx.Context, from)
+	if asset != "" && err == nil {
+		if r.claimed += amount.Max(); r.claimed > bank.MaxClaim {
+			err = bank.ErrClaimLimit.Withf("a leg may receive %d of assets; use several bundles", bank.MaxClaim)
+		}
+	}
+	return payee, amount, err
+}
+
+func (r *legRun) pay(p paying) (err error) {
+	amount := app.Fixed(p.amount)
+	if p.open != "" {
+		if amount, err = r.ctx.SetAmount(p.open, p.amount); err != nil {
+			return err
+		}
+	}
+	return p.asset.SendPayment(r.ctx.Context, p.to, p.payee, amount)
 }
 
 // deposit comes before any gas is bought, so that an empty wallet can enter.
@@ -214,8 +236,11 @@ func resultOf(e *Effect) record.CallResult {
 // showSendings lets a dry run find the messages of a call that then fails for lack of their reply.
 func (r *legRun) showSendings(acts []act) {
 	for _, a := range acts {
-		if _, sends := a.(sending); sends {
+		switch a := a.(type) {
+		case sending:
 			_ = r.carryOut(a) // the leg fails anyway
+		case paying:
+			_ = r.ctx.Send(a.to, a.asset.Note(bank.PaymentMessage{To: a.payee, Amount: a.amount, Open: a.open}))
 		}
 	}
 }
@@ -235,7 +260,13 @@ func (r *legRun) carryOut(a act) (err error) {
 	case sending:
 		err = r.ctx.Send(a.to, a.data)
 	case receiving:
-		_, err = r.ctx.Receive(a.from)
+		if a.asset == "" {
+			_, err = r.ctx.Receive(a.from)
+		} else {
+			_, _, err = r.receive(a.asset, a.from)
+		}
+	case paying:
+		err = r.pay(a)
 	case setting:
 		_, err = r.ctx.SetAmount(a.name, a.value)
 	case crediting:

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/codec"
 )
@@ -48,6 +49,7 @@ func (v *Version) Application() *app.Application {
 	app.Call(a, record.MethodTick, "Closes a block, or makes an empty one.", func(*app.Context, app.None) (app.None, error) {
 		return app.None{}, nil
 	})
+	bank.DeclareSupply(a)
 	return a
 }
 
@@ -56,7 +58,9 @@ func (v *Version) settingOf(ctx app.GasContext) (s *Setting, err error) {
 	if evm.ChainID == 0 {
 		return nil, ErrNoEVMID
 	}
-	s = &Setting{Version: v, ChainID: evm.ChainID, Block: evm.Block, Time: uint64(ctx.Time().Unix()), State: ctx.Read}
+	s = &Setting{
+		Version: v, Rules: ctx.Rules(), Chain: ctx.Chain(), ChainID: evm.ChainID, Block: evm.Block, Time: uint64(ctx.Time().Unix()), State: ctx.Read,
+	}
 	s.Config, err = ConfigIn(s.State)
 	return s, err
 }

@@ -15,18 +15,25 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/wire"
 )
 
 // Setting is all that a run depends on, besides its message and its bundle.
 type Setting struct {
 	Version *Version
 	Config
+	Rules       wire.Rules  // of the network; zero is the newest
+	Chain       app.ChainID // its number in the registry
 	ChainID     uint64
 	Block, Time uint64
 	State       record.State
 }
+
+func (s *Setting) quirks() *quirk.Set { return quirk.Of(quirk.Under(s.Rules)) }
 
 // Options adjust a run that is not the chain's own.
 type Options struct {
@@ -191,7 +198,7 @@ func (s *Setting) engine(o *Options) (e *engine) {
 	block.BaseFee.SetUint64(uint64(s.BaseFee))
 	e.evm.ChainConfig().ChainID.SetUint64(s.ChainID)
 	e.db.get, e.db.hooks, e.db.keepNonce = s.State, o.Tracer, o.bundle != nil
-	e.db.system.evm, e.db.system.config, e.db.system.bundle = e.evm, &s.Config, o.bundle
+	e.db.system.evm, e.db.system.setting, e.db.system.bundle = e.evm, s, o.bundle
 	return e
 }
 

@@ -22,10 +22,10 @@ import (
 
 // system is the precompile through which contracts take part in bundles. contracts/Harborline.sol describes its functions.
 type system struct {
-	evm    *vm.EVM
-	db     *stateDB
-	config *Config
-	bundle bundle // nil in a transaction
+	evm     *vm.EVM
+	db      *stateDB
+	setting *Setting
+	bundle  bundle // nil in a transaction
 
 	// An EVM frame can revert, and nothing that is done to a bundle can. So acts are carried out only after the run.
 	acts, reverted []act
@@ -44,8 +44,20 @@ type (
 		to   app.ChainID
 		data []byte
 	}
-	receiving struct{ from app.ChainID }
-	setting   struct {
+	// receiving takes a payment if it has an asset.
+	receiving struct {
+		from  app.ChainID
+		asset bank.Asset
+	}
+	// paying gives up some of an asset, or of the banks' own unit. Unless open is empty, it sets that amount.
+	paying struct {
+		asset  bank.Asset
+		to     app.ChainID
+		payee  app.Account
+		amount uint64
+		open   string
+	}
+	setting struct {
 		name  string
 		value uint64
 	}
@@ -88,11 +100,19 @@ var functions = map[[4]byte]function{
 	selector("collectFees()"):                     {gas: 2 * params.SstoreSetGas, run: (*system).collectFees},
 }
 
+// function returns the zero value for a name that the run's rules lack.
+func (y *system) function(name [4]byte) function {
+	if f, has := assetFunctions[name]; has && !y.setting.quirks().NoAssetTokens {
+		return f
+	}
+	return functions[name]
+}
+
 func (y *system) Name() string { return "HARBORLINE" }
 
 func (y *system) RequiredGas(input []byte) uint64 {
 	name, args := splitInput(input)
-	gas := gasPerFunction + functions[name].gas + gasPerInputByte*uint64(len(input))
+	gas := gasPerFunction + y.function(name).gas + gasPerInputByte*uint64(len(input))
 	if name == selectorOfAdd {
 		gas += gasPerLimb * uint64((args.number(1).BitLen()+record.LimbBits-1)/record.LimbBits)
 	}
@@ -109,7 +129,7 @@ func (y *system) Run(input []byte) ([]byte, error) {
 
 // call may leave acts behind when it fails, since its frame then reverts.
 func (y *system) call(name [4]byte, args *arguments) ([]byte, error) {
-	f := functions[name]
+	f := y.function(name)
 	switch {
 	case f.run == nil:
 		return nil, errors.New("no such function")
@@ -155,18 +175,23 @@ func (y *system) sendMessage(args *arguments) ([]byte, error) {
 	return nil, nil
 }
 
-func (y *system) receiveMessage(args *arguments) ([]byte, error) {
-	next, taken := receiving{args.chain(0)}, 0
+// receive returns the next message from a chain, or nil.
+func (y *system) receive(next receiving) []byte {
+	taken := 0
 	for _, a := range y.acts {
-		if earlier, ok := a.(receiving); ok && earlier == next {
+		if earlier, ok := a.(receiving); ok && earlier.from == next.from {
 			taken++
 		}
 	}
-	m := y.note(y.bundle.message(next.from, taken)).Data
+	y.acts = append(y.acts, next)
+	return y.note(y.bundle.message(next.from, taken)).Data
+}
+
+func (y *system) receiveMessage(args *arguments) ([]byte, error) {
+	m := y.receive(receiving{from: args.chain(0)})
 	if len(m) < dataAt || m[0] != 0 || !bytes.Equal(m[receiverAt:dataAt], y.caller[:]) {
 		return nil, errors.New("the next message from that chain is missing, or is not for this contract")
 	}
-	y.acts = append(y.acts, next)
 	return appendBytes(common.LeftPadBytes(m[senderAt:receiverAt], wordBytes), m[dataAt:]), nil
 }
 
@@ -192,7 +217,7 @@ func (y *system) credit(args *arguments) ([]byte, error) {
 }
 
 func (y *system) sendCoin(args *arguments) ([]byte, error) {
-	coin, to, open := y.config.Coin, app.Account(args.word(0)), args.name(1)
+	coin, to, open := y.setting.Coin, app.Account(args.word(0)), args.name(1)
 	var units, change uint256.Int
 	units.DivMod(&y.value, uint256.NewInt(uint64(coin.WeiPerUnit)), &change)
 	switch {
@@ -205,12 +230,7 @@ func (y *system) sendCoin(args *arguments) ([]byte, error) {
 	}
 	y.db.SubBalance(contracts.System, &y.value, tracing.BalanceChangeTransfer)
 	y.db.AddBalance(y.caller, &change, tracing.BalanceChangeTransfer)
-	message := bank.Message(0, coin.Chain, bank.Payment{To: to, Amount: units.Uint64()})
-	if open != "" {
-		message = bank.OpenMessage(0, coin.Chain, to, open)
-		y.acts = append(y.acts, setting{open, units.Uint64()})
-	}
-	y.acts = append(y.acts, sending{coin.Chain, message.Data})
+	y.acts = append(y.acts, paying{coin.Asset, coin.Chain, to, units.Uint64(), open})
 	return nil, nil
 }
 
@@ -252,7 +272,7 @@ func (y *system) collectFees(*arguments) ([]byte, error) {
 	gas := uint256.NewInt(y.db.get.Count(record.FeesKey))
 	paid := y.db.SetState(contracts.System, common.Hash{}, gas.Bytes32())
 	fees := gas.Sub(gas, new(uint256.Int).SetBytes32(paid[:]))
-	fees.Mul(fees, uint256.NewInt(uint64(y.config.BaseFee)))
-	y.db.AddBalance(y.config.FeeRecipient, fees, tracing.BalanceIncreaseRewardTransactionFee)
+	fees.Mul(fees, uint256.NewInt(uint64(y.setting.BaseFee)))
+	y.db.AddBalance(y.setting.FeeRecipient, fees, tracing.BalanceIncreaseRewardTransactionFee)
 	return fees.PaddedBytes(wordBytes), nil
 }

@@ -191,13 +191,14 @@ func (b *block) seal(parent common.Hash) {
 
 // settingAfter is that of a run on the state after a block.
 func (c *chain) settingAfter(b *block) (*machine.Setting, error) {
-	number := c.versionAt(client.Slot(b.header.Nonce.Uint64()))
+	slot := client.Slot(b.header.Nonce.Uint64())
+	number := c.versionAt(slot)
 	version := machine.VersionNumbered(number)
 	if version == nil {
 		return nil, fmt.Errorf("this server lacks version %d of the EVM", number)
 	}
 	return &machine.Setting{
-		Version: version, Config: c.config, ChainID: c.evmID(), Block: b.number(), Time: b.header.Time,
-		State: c.store.stateAfter(b.number()),
+		Version: version, Rules: min(c.rulesAt(slot), wire.NewestRules), Config: c.config, Chain: c.id, ChainID: c.evmID(), Block: b.number(),
+		Time: b.header.Time, State: c.store.stateAfter(b.number()),
 	}, nil
 }

@@ -50,7 +50,11 @@ func (a bundlesAPI) Coin() (object, error) {
 	if !n.HasChain(coin.Chain) {
 		return nil, errors.New("this chain's coin is tied to no other")
 	}
-	return object{"chain": n.Chain(coin.Chain).Name, "number": coin.Chain, "weiPerUnit": coin.WeiPerUnit}, nil
+	tie := object{"chain": n.Chain(coin.Chain).Name, "number": coin.Chain, "weiPerUnit": coin.WeiPerUnit}
+	if coin.Asset != "" {
+		tie["asset"] = coin.Asset
+	}
+	return tie, nil
 }
 
 type bundleArgs struct {

@@ -97,7 +97,9 @@ func (in *Invocation) writeBooks(w io.Writer, r *books.Report) {
 		switch {
 		case l.Found == nil && l.Expected > 0:
 			fmt.Fprintf(table, "%s\t\tnot examined\t%d\n", l.Chain, l.Expected)
-		case l.Found == nil:
+		case l.Found == nil, l.OwnBooks && l.Found.Sign() == 0 && l.Expected == 0:
+		case l.OwnBooks:
+			fmt.Fprintf(table, "%s\tits own books\t%d\t%d\n", l.Chain, l.Found, l.Expected)
 		case r.Asset != "":
 			fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", l.Chain, l.Accounts, l.Found, l.Expected)
 		default:

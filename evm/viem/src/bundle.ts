@@ -128,7 +128,7 @@ export class BundleFateUnknownError extends Error {
   }
 }
 
-type Wallet = Client<Transport, Chain | undefined, Account>;
+export type Wallet = Client<Transport, Chain | undefined, Account>;
 
 /**
  * Has a wallet sign a bundle once, and returns its final outcome if it commits. A wallet in a browser passes on only

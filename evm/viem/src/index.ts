@@ -1,3 +1,4 @@
+export { assetAbi, assetAddress, assetDepositBundle, assetWithdrawalBundle } from "./assets.js";
 export { bridgeAbi, bridgeAddress, bridgeBundle, introductionBundle, wrapperAddress } from "./bridge.js";
 export type { Crossing, Proceeds } from "./bridge.js";
 export {

@@ -136,6 +136,44 @@ test("the coin of payments enters an empty wallet, and goes back", async () => {
   );
 });
 
+test("one asset is a token, a coin and an exchange's margin, and its supply adds up", async () => {
+  const [asset, account] = ["usd@2", harborline.accountOf(me).slice(2)];
+  const call = (...args: string[]) => network.run("harborline", "call", "payments", ...args, "--from", "operator");
+  await call("asset_create", "symbol=usd");
+  await call("asset_mint", `asset=${asset}`, `to=${account}`, "amount=1000");
+  const coin = network.data("dollars", { coin: { asset, weiPerUnit: 1e15 } });
+  const { url } = await network.addChain("dollars", ...coin);
+  const unit = network.data("perps", { version: 1, unit: asset, operator: account });
+  const program = ["--module", `${evmModule}/../examples/perps`, "--contended"];
+  const perps = (await network.run("harborline", "chain", "run", "perps", ...program, ...unit)) as { id: number };
+
+  await send(await harborline.assetDepositBundle(home, asset, 300n));
+  await send(await harborline.assetWithdrawalBundle(home, asset, 100n));
+  assert.equal(await home.holds(harborline.assetAddress(asset)), 200n);
+
+  const dollars = createWalletClient({
+    account: home.account,
+    chain: await harborline.harborlineChain(url, network.id),
+    transport: http(),
+  });
+  await harborline.sendBundle(dollars, await harborline.depositBundle(dollars, 80n));
+  await harborline.sendBundle(dollars, await harborline.withdrawalBundle(dollars, 30n));
+
+  const order = { market: 0, side: "sell", price: 1000, size: 1, receive: [{ chain: 2, amount: 400 }] };
+  const legs = [
+    { chain: "payments", method: "asset_send", args: { asset, send: [{ chain: perps.id, amount: 400 }] } },
+    { chain: "perps", method: "order", args: order },
+  ];
+  await send({ legs });
+
+  type Books = { faults: string[]; chains: { chain: string; found?: number }[] };
+  const books = (await network.run("harborline", "supply", asset)) as Books;
+  assert.deepEqual(books.faults, []);
+  const found = Object.fromEntries(books.chains.filter((c) => c.found).map((c) => [c.chain, c.found]));
+  assert.deepEqual(found, { payments: 350, home: 200, dollars: 50, perps: 400 });
+  assert.deepEqual(((await network.run("harborline", "supply")) as Books).faults, []);
+});
+
 test("a leg on a Go chain has its further calls, its account and its memo", async () => {
   const wallet = await connect(home.chain.rpcUrls.default.http[0]!, generatePrivateKey());
   const key = harborline.accountOf(wallet.account.address).slice(2);

@@ -23,8 +23,14 @@ export class Network {
     this.id = ((await this.run("harborline", "status")) as { network_id: string }).network_id;
   }
 
-  addChain(name: string) {
-    return this.run("harborline-evm", "up", name, "--listen", "127.0.0.1:0") as Promise<{
+  /** Writes a chain's genesis data, and returns the flag that names it. */
+  data(name: string, genesis: unknown): string[] {
+    fs.writeFileSync(path.join(this.folder, `${name}.json`), JSON.stringify(genesis));
+    return ["--data", path.join(this.folder, `${name}.json`)];
+  }
+
+  addChain(name: string, ...flags: string[]) {
+    return this.run("harborline-evm", "up", name, "--listen", "127.0.0.1:0", ...flags) as Promise<{
       url: string;
       accounts: { key: Hex }[];
     }>;
