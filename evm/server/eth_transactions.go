@@ -29,7 +29,7 @@ func (p *pool) find(s *store, hash common.Hash) (*types.Transaction, common.Addr
 	switch m := s.transaction(hash); {
 	case m != nil:
 		return m.tx, m.record.From, m
-	case ran != nil:
+	case ran != nil && !ran.leg: // a wallet's legs share their nonces, so tools would take an earlier one for a pending one's replacement
 		return ran.tx, ran.record.From, nil
 	case pooled != nil:
 		return pooled.tx, pooled.from, nil

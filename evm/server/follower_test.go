@@ -41,3 +41,19 @@ func TestBlocksThatAnEarlierReleaseMadeAfterTheSwitchAreTakenBack(t *testing.T) 
 	require.NoError(t, codec.Decode(append([]byte{1}, codec.Encode(head)[1:]...), head))
 	require.Equal(t, &client.Rollback{Kept: 1}, client.RollbackOf(take()))
 }
+
+// viem would take the wallet's last leg, which has the same nonce, for its replacement, and return that one's receipt.
+func TestALegsCallIsNeverPending(t *testing.T) {
+	l, s := newTestLog(t), newTestServer(t)
+	second := l.leg(0, 1, 1, 2)
+	l.slot(time.Second)
+	l.slot(time.Millisecond, second)
+	s.follow(l)
+	hashes, err := hashesOf(second.Result, second.ID, wire.NewestRules)
+	require.NoError(t, err)
+	require.NotNil(t, s.store.open.Load().transaction(hashes[0]))
+	require.Nil(t, answerTo[*struct{}](s, "eth_getTransactionByHash", hashes[0]))
+	l.slot(time.Second)
+	s.follow(l)
+	require.NotNil(t, answerTo[*struct{}](s, "eth_getTransactionByHash", hashes[0]))
+}
