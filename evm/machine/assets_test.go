@@ -45,8 +45,8 @@ func (h home) sends(u user, asset bank.Asset, r bank.Remittance) leg {
 	return leg{Leg: h.Call(u.account, bank.CallAssetSend, bank.AssetFlow{Asset: asset, Send: []bank.Remittance{r}})}
 }
 
-func (h home) receives(u user, asset bank.Asset, r bank.Remittance) leg {
-	return leg{Leg: h.Call(u.account, bank.CallAssetReceive, bank.AssetFlow{Asset: asset, Receive: []bank.Remittance{r}})}
+func (h home) receives(u user, r bank.Remittance) leg {
+	return leg{Leg: h.Call(u.account, bank.CallAssetReceive, bank.AssetFlow{Asset: usd, Receive: []bank.Remittance{r}})}
 }
 
 // requireBooks checks that the supply of usd adds up, with so much on an EVM chain.
@@ -80,7 +80,7 @@ func TestAnAssetIsAnERC20(t *testing.T) {
 	c.tokenOf(usd).expect(big.NewInt(350), "balanceOf", ann.address) // to make it again changes nothing
 
 	withdraw := func(amount uint64) *apptest.Outcome {
-		return n.send(h.receives(ann, usd, bank.Remittance{Chain: c.ID, Amount: amount}),
+		return n.send(h.receives(ann, bank.Remittance{Chain: c.ID, Amount: amount}),
 			c.calls(ann, token.call("send", common.Hash(ann.account), new(big.Int).SetUint64(amount), "")))
 	}
 	withdraw(351).MustFail(machine.ErrReverted)
@@ -93,7 +93,7 @@ func TestAnAssetIsAnERC20(t *testing.T) {
 		h.sends(bob, usd, bank.Remittance{Chain: c.ID, Open: "all", All: true})))[0].MustCommit()
 	token.expect(big.NewInt(950), "balanceOf", bob.address)
 	c.do(bob, token.call("approve", ann.address, big.NewInt(7)))
-	n.run(n.bundle([]app.OpenAmount{c.Sets("gain", 1, 900)}, h.receives(ann, usd, bank.Remittance{Chain: c.ID, Open: "gain"}),
+	n.run(n.bundle([]app.OpenAmount{c.Sets("gain", 1, 900)}, h.receives(ann, bank.Remittance{Chain: c.ID, Open: "gain"}),
 		c.calls(ann, token.call("mark"), token.call("transferFrom", bob.address, ann.address, big.NewInt(7)),
 			token.call("sendGain", common.Hash(ann.account), "gain"))))[0].MustCommit()
 	token.expect(big.NewInt(953), "totalSupply")
@@ -115,9 +115,9 @@ func TestOnlyItsTokenMovesAnAssetAndOnlyForItsHomesPayment(t *testing.T) {
 	n.send(h.sends(ann, usd, five), c.calls(ann, token.call("accept"), token.call("accept"))).MustFail(app.ErrMessages)
 	n.send(h.sends(ann, usd, five), c.calls(ann, token.call("acceptLater"))).MustFail(machine.ErrReverted)
 	forged := c.system().call("sendAsset", common.Hash(bob.account), uint64(5), "")
-	n.send(h.receives(bob, usd, five), c.calls(bob, forged)).MustFail(machine.ErrReverted)
+	n.send(h.receives(bob, five), c.calls(bob, forged)).MustFail(machine.ErrReverted)
 	forged.To = somewhere
-	n.send(h.receives(bob, usd, five), c.calls(bob, forged)).MustFail(app.ErrMessages)
+	n.send(h.receives(bob, five), c.calls(bob, forged)).MustFail(app.ErrMessages)
 	for _, call := range []record.Call{
 		token.call("accept"), token.call("send", common.Hash(ann.account), common.Big1, ""),
 		c.system().call("assetToken", "usd"), c.system().call("assetToken", "usd@2"),
@@ -148,7 +148,7 @@ func TestAnAssetCanBeTheCoin(t *testing.T) {
 	require.EqualValues(t, uint64(30e15), c.setting.State.Balance(pauper.address).Uint64())
 	withdraw := c.system().call("sendCoin", common.Hash(pauper.account), "")
 	withdraw.Value = uint256.NewInt(20e15)
-	n.send(h.receives(pauper, usd, bank.Remittance{Chain: c.ID, Amount: 20}), c.calls(pauper, withdraw)).MustCommit()
+	n.send(h.receives(pauper, bank.Remittance{Chain: c.ID, Amount: 20}), c.calls(pauper, withdraw)).MustCommit()
 	h.requireBooks(c, 10)
 
 	g, err := machine.ParseGenesis([]byte(`{"coin":{"asset":"usd@4","weiPerUnit":5}}`))
