@@ -29,6 +29,7 @@ type portions struct {
 	peer    wire.NodeID   // that it was made of
 	out     bool          // it has had no answer
 	askedAt [wire.MaxMembers]time.Time
+	asked   [wire.MaxMembers]int // bytes
 }
 
 // due reports whether a request may be made. least is how long any answer may take.
@@ -40,7 +41,8 @@ func (p *portions) ask(cfg *node.Config, from wire.Slot, peer wire.NodeID) {
 	if p.bytes = cmp.Or(p.bytes, firstPortion); p.out && from == p.from {
 		p.bytes = max(p.bytes/2, leastPortion)
 	}
-	p.from, p.peer, p.out, p.askedAt[peer.Index] = from, peer, true, cfg.Now()
+	p.from, p.peer, p.out = from, peer, true
+	p.askedAt[peer.Index], p.asked[peer.Index] = cfg.Now(), p.bytes
 	cfg.Send(&wire.AskHistory{From: from, Bytes: uint32(p.bytes)}, peer)
 }
 
@@ -51,7 +53,7 @@ func (p *portions) answered(cfg *node.Config, peer wire.NodeID) bool {
 	}
 	p.took, p.out, p.askedAt[peer.Index] = cfg.Now().Sub(p.askedAt[peer.Index]), false, time.Time{}
 	if prompt := portionTime + cfg.RoundTrip(peer); p.took < prompt {
-		p.bytes = min(2*p.bytes, p.most)
+		p.bytes = min(max(2*p.bytes, p.asked[peer.Index]), p.most) // the requests since were halved for nothing
 	} else if p.took > 2*prompt {
 		p.bytes = max(p.bytes/2, leastPortion)
 	}
