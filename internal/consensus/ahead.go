@@ -29,7 +29,8 @@ func (e *Engine) runAhead(now time.Time) {
 }
 
 // orphaned reports whether this node voted ahead in the current view, on a parent that has since been nullified. If the
-// parent has lost to a rival, the others may still notarize a block, unless it falls to this node to propose that.
+// parent has lost to a rival, the others may still notarize a block, unless it falls to this node to propose that, or they wait for a
+// vote that this node has kept back and can no longer cast.
 func (e *Engine) orphaned(r *round) bool {
 	if !r.backs() {
 		return false
@@ -37,7 +38,8 @@ func (e *Engine) orphaned(r *round) bool {
 	c := e.blocks[r.backed] // nil if the vote came back from a peer
 	if e.decided(e.view-1, wire.Nullify) == nil {
 		parent := e.parent()
-		return c != nil && parent != nil && !e.extendsLog(c.block.Header.Parent) && e.pace.leaderAfter(parent, e.view) == e.cfg.Self.Index
+		return c != nil && parent != nil && !e.extendsLog(c.block.Header.Parent) &&
+			(r.polls[wire.Notarize].own == nil || e.pace.leaderAfter(parent, e.view) == e.cfg.Self.Index)
 	}
 	return c == nil || !e.extendsLog(c.block.Header.Parent)
 }

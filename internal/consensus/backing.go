@@ -75,15 +75,6 @@ func (e *Engine) notarize(view wire.View) {
 	e.again = e.again || r.polls[wire.Notarize].own != nil
 }
 
-// trainEnd is the view of the vote that stands for the current view, or that view itself.
-func (e *Engine) trainEnd() wire.View {
-	view := e.view
-	for view < e.voted && e.round(view).backs() && e.round(view).polls[wire.Notarize].own == nil {
-		view++
-	}
-	return view
-}
-
 // hasVoters reports whether a peer has voted for the block that this node backs, and so has given up waiting for the next.
 func (r *round) hasVoters() bool {
 	return slices.ContainsFunc(r.polls[wire.Notarize].votes, func(v heardVote) bool { return v.Ballot.Block == r.backed })

@@ -29,6 +29,7 @@ type fetching struct {
 	resentAt  time.Time
 	adoptedAt time.Time // when the last slot was
 	peer      uint8     // asked last
+	heard     wire.View // the highest in which a peer has voted
 	// promptedAt is when each peer was last asked because it seemed ahead. A liar can use up only its own turn.
 	promptedAt [wire.MaxMembers]time.Time
 }
@@ -75,17 +76,7 @@ func (e *Engine) fetchMissing(now time.Time) {
 		e.host.Fetch(peer)
 	}
 	r := e.round(e.view)
-	// Whoever votes to finalize holds the notarization, which may never form here if liars have kept their votes from
-	// us. Those votes have been sent, so they are given the time of the way and no more. The timeout would not do: this
-	// wait lengthens views, and so the timeout itself.
-	way := min(pause/4, minTimeout/4+e.pace.leaders.reach)
-	view := e.trainEnd()
-	if r, p := e.round(view), &e.round(view).polls[wire.Finalize]; len(p.votes) > r.prompts &&
-		(r.polls[wire.Notarize].split(e.committee) || e.reached(now, p.grew.Add(way))) {
-		for ; r.prompts < len(p.votes); r.prompts++ {
-			e.askViews(view, e.committee.Nodes[p.votes[r.prompts].Endorsement.Index])
-		}
-	}
+	e.askThoseAhead(now, min(pause/4, minTimeout/4+e.pace.leaders.reach))
 	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded() || e.Halted(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {
@@ -95,6 +86,34 @@ func (e *Engine) fetchMissing(now time.Time) {
 		}
 		e.askViews(0, e.committee.Nodes...)
 		e.askHeads()
+	}
+}
+
+// askThoseAhead turns to the peers whose votes show that they have left the current view. They hold a decision, which may never
+// form here if liars have kept their votes from us. Those votes have been sent, so they are given the time of the way and no more.
+// The timeout would not do: this wait lengthens views, and so the timeout itself.
+func (e *Engine) askThoseAhead(now time.Time, way time.Duration) {
+	current := e.round(e.view)
+	gaveUp := current.polls[wire.Nullify].own != nil
+	for view := e.view; view <= min(e.fetch.heard, e.view+viewsAhead); view++ {
+		r := e.round(view)
+		p := &r.polls[wire.Finalize]
+		if len(p.votes) == 0 && gaveUp && view > e.view {
+			if p = &r.polls[wire.Notarize]; len(p.votes) == 0 || !e.passesOver(p.votes[0].Ballot.Block, e.view) {
+				p = &r.polls[wire.Nullify]
+			}
+		}
+		if len(p.votes) == 0 {
+			continue
+		}
+		if r.polls[wire.Notarize].split(e.committee) || e.reached(now, p.grew.Add(way)) {
+			for _, v := range p.votes {
+				if current.prompted.Add(v.Endorsement.Index) {
+					e.askViews(e.view, e.committee.Nodes[v.Endorsement.Index])
+				}
+			}
+		}
+		return
 	}
 }
 
@@ -154,7 +173,7 @@ func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
 func (r *round) describe(reply *wire.Views, asker uint8, joining bool) {
 	for i := range r.polls {
 		p := &r.polls[i]
-		if p.decision != nil {
+		if p.decision != nil && !slices.ContainsFunc(reply.Decisions, func(d wire.Decision) bool { return d.Ballot == p.decision.Ballot }) {
 			reply.Decisions = append(reply.Decisions, *p.decision)
 		}
 		for _, v := range p.votes {

@@ -15,7 +15,8 @@ func (e *Engine) stall() time.Duration {
 
 // joining is the rule for every start. A node cannot tell an old disk from a current one, so it signs nothing until
 // a block with its fresh nonce is final. The view that finalized that block was decided after the start, so every
-// vote of an earlier life lies at or below the floor, or is one of the few to notarize that were cast ahead of it.
+// vote of an earlier life lies at or below the floor, or is one of the few to notarize that were cast ahead of it,
+// or abandons the floor's own view and so can never count (spent.go).
 //
 // If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
 // the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts

@@ -175,9 +175,12 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	if p.wide() {
 		return
 	}
+	// After a failed view or a wait in vain, the bundles in flight have waited enough, and the next verdicts may be as late.
+	late := parent.state.View+1 != c.block.Header.View
 	for _, chain := range parent.train.Voting {
 		if ahead := slices.Contains(parent.train.Ahead, chain); parent.train.More && p.owes(parent, chain) {
 			if ahead {
+				late = late || !p.loaded()
 				p.trains.misses[chain]++
 			}
 			train.Voting = wire.WithChains(train.Voting, chain)
@@ -193,7 +196,7 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	follows := slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
 		return !missing(chain) && slices.Contains(train.Ahead, chain)
 	})
-	train.More = follows && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
+	train.More = follows && !late && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
 		!p.scarce(c.state) && p.goesOn(c.block.Header.View)
 	c.train = *train
 }

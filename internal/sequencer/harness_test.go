@@ -112,6 +112,9 @@ func (c *cluster) checkVote(v *wire.Vote) {
 		c.t.Fatalf("seed %d: two blocks signed for %+v", c.seed, key)
 	}
 	c.votes[key] = v.Ballot.Block
+	for view := v.Ballot.From; key.kind == wire.Abandon && view <= key.view; view++ {
+		c.checkVote(&wire.Vote{Ballot: wire.Ballot{Kind: wire.Nullify, View: view}, Endorsement: v.Endorsement})
+	}
 	_, nullified := c.votes[voteKey{key.member, key.view, wire.Nullify}]
 	_, finalized := c.votes[voteKey{key.member, key.view, wire.Finalize}]
 	if nullified && finalized {

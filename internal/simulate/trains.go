@@ -13,6 +13,7 @@ import (
 // trains is what the witness keeps to check votes that stand for several blocks, and that wait for certificates.
 type trains struct {
 	receipts map[sig.Hash]wire.MemberSet   // the storage seats that have signed for each batch
+	runs     map[wire.NodeID][]wire.Ballot // each sequencer's votes to abandon views
 	voted    map[wire.NodeID][]wire.Ballot // each sequencer's votes to notarize, as far as their blocks may be undecided
 }
 
@@ -67,6 +68,29 @@ func (w *witness) voteOnTrain(m *machine, b wire.Ballot) {
 		w.holds(noConflictingVotes, covered, "%s votes in view %d, which a later vote has spent on another block", m, b.View)
 	}
 	w.trains.voted[m.ID] = append(earlier, b)
+}
+
+// abandons checks that an honest sequencer finalizes none of the views that it abandons, and reports whether this is a vote to abandon.
+// One that was lost with its disk is void if the log has a final view in its run.
+func (w *witness) abandons(m *machine, b wire.Ballot) bool {
+	for _, run := range w.trains.runs[m.ID] {
+		if b.Kind == wire.Finalize && run.From <= b.View && b.View <= run.View {
+			void := m.loss != nil && run.View <= m.loss.view && run.From <= w.headers[w.head].View
+			w.holds(noConflictingVotes, void || m.mayHaveForgotten(b.View), "%s finalizes view %d, which it has abandoned", m, b.View)
+		}
+	}
+	if b.Kind != wire.Abandon {
+		return false
+	}
+	w.saw("path/views abandoned at once")
+	for view := b.From; view <= b.View; view++ {
+		_, finalized := w.votes[vote{m.ID, view, wire.Finalize}]
+		w.holds(noConflictingVotes, !finalized || m.mayHaveForgotten(view), "%s abandons view %d, which it has finalized", m, view)
+	}
+	if !slices.Contains(w.trains.runs[m.ID], b) {
+		w.trains.runs[m.ID], w.voted[m.ID] = append(w.trains.runs[m.ID], b), max(w.voted[m.ID], b.View)
+	}
+	return true
 }
 
 // mayBeCertified counts each liar as a signer.

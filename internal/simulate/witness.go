@@ -60,7 +60,7 @@ type vote struct {
 
 func newWitness(r *run) *witness {
 	return &witness{
-		trains: trains{receipts: map[sig.Hash]wire.MemberSet{}, voted: map[wire.NodeID][]wire.Ballot{}},
+		trains: trains{runs: map[wire.NodeID][]wire.Ballot{}, receipts: map[sig.Hash]wire.MemberSet{}, voted: map[wire.NodeID][]wire.Ballot{}},
 		run:    r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
 		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{},
 		stored: map[sig.Hash]bool{}, offered: map[wire.ChainID]int{},
@@ -186,6 +186,9 @@ func (w *witness) durable(m *machine, what string, content []byte) {
 var opposite = map[wire.VoteKind]wire.VoteKind{wire.Nullify: wire.Finalize, wire.Finalize: wire.Nullify}
 
 func (w *witness) vote(m *machine, b wire.Ballot) {
+	if w.abandons(m, b) {
+		return
+	}
 	block, again := w.votes[vote{m.ID, b.View, b.Kind}]
 	_, opposed := w.votes[vote{m.ID, b.View, opposite[b.Kind]}]
 	conflict := opposed || (again && block != b.Block)

@@ -25,7 +25,7 @@ type BlockHeader struct {
 // Hash names the block.
 func (h *BlockHeader) Hash() sig.Hash { return sig.Digest("harborline/block/1", h) }
 
-// VoteKind is one of the three things that a sequencer can say in a view.
+// VoteKind is one of the things that a sequencer can say in a view.
 type VoteKind uint8
 
 // The kinds of vote.
@@ -33,13 +33,18 @@ const (
 	Notarize VoteKind = iota + 1
 	Nullify
 	Finalize
+	Abandon // nullifies a run of views at once, since version 6 of the rules
 )
 
-// Ballot is the content of a vote. Block is zero for Nullify.
+// MaxAbandoned is how many views one vote may give up.
+const MaxAbandoned = 64
+
+// Ballot is the content of a vote. Block is zero for Nullify and Abandon.
 type Ballot struct {
 	Kind  VoteKind
 	View  View
 	Block sig.Hash
+	From  View // the first of the views that Abandon gives up, of which View is the last; otherwise zero
 }
 
 // Digest is what a sequencer signs. It names the era that the view belongs to.
@@ -184,6 +189,10 @@ func (b *Ballot) Code(c *codec.Coder) {
 	case Notarize, Finalize:
 		b.Block.Code(c)
 	case Nullify:
+	case Abandon:
+		if codec.Uint(c, &b.From); b.From > b.View || b.View-b.From >= MaxAbandoned {
+			c.Fail("the run of views is empty or too long")
+		}
 	default:
 		c.Fail("unknown kind of vote")
 	}
