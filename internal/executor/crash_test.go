@@ -42,11 +42,12 @@ func TestAPowerCutLeavesUnderASecondToRunAgain(t *testing.T) {
 
 func TestWhateverIsWrongWithATailOnlyHasSlotsRunAgain(t *testing.T) {
 	t.Parallel()
-	storeOf := func(w *world, n *sim.Node) checkpoint.Tail {
+	seriesOf := func(w *world, n *sim.Node) *checkpoint.Series {
 		saved, err := checkpoint.Peek(n.Disk.FS, sim.Dir+"/chain", recovery.OwnerOf(w.Network, 1))
 		require.NoError(w.t, err)
-		return saved.Tail(tailPath)
+		return saved
 	}
+	storeOf := func(w *world, n *sim.Node) checkpoint.Tail { return seriesOf(w, n).Tail(tailPath) }
 	for name, harm := range map[string]func(w *world, n *sim.Node, earlier []byte){
 		"rot": func(_ *world, n *sim.Node, _ []byte) {
 			data := n.Disk.ReadFile(tailPath)
@@ -86,7 +87,11 @@ func TestWhateverIsWrongWithATailOnlyHasSlotsRunAgain(t *testing.T) {
 			n.Kill()
 			require.NoError(t, n.Start())
 			w.Run(4 * time.Second)
+			saved := seriesOf(w, n).End()
 			last := w.load(2*time.Second, 1)
+			if seriesOf(w, n).End() != saved { // a checkpoint has begun the tail anew, and the next is far off
+				all, last = append(all, last...), w.load(2*time.Second, 1)
+			}
 			n.Crash()
 			require.NotNil(t, storeOf(w, n).Read())
 			harm(w, n, earlier)

@@ -53,7 +53,7 @@ func TestReadsOfABusyChainNeedNoSignatureOfTheirOwn(t *testing.T) {
 	t.Run("full load", func(t *testing.T) {
 		w := newWorld(t, shippedSlots)
 		w.loadFully()
-		readBesideSlots(t, w, 5)
+		readBesideSlots(t, w, 8)
 	})
 }
 

@@ -101,23 +101,36 @@ func (w *world) holdingLarge(method string) *attempt {
 	return w.submit(0, s)
 }
 
+// floodOfLargeLegs returns those that were admitted.
+func floodOfLargeLegs(w *world, callers int) (served []*attempt) {
+	var flood []*attempt
+	for i := range 200 {
+		w.caller, w.sender = fmt.Sprint(i%callers), sig.NewKey(sig.Seed{1, byte(i)})
+		flood = append(flood, w.holdingLarge("trade"))
+	}
+	w.Run(3 * time.Second)
+	served, _ = split(flood)
+	return served
+}
+
 func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 	t.Parallel()
 	for _, callers := range []int{1, 200} {
 		t.Run(fmt.Sprint(callers, " callers"), func(t *testing.T) {
-			w := newHoldingWorld(t)
-			var flood []*attempt
-			for i := range 200 {
-				w.caller, w.sender = fmt.Sprint(i%callers), sig.NewKey(sig.Seed{1, byte(i)})
-				flood = append(flood, w.holdingLarge("trade"))
-			}
-			w.Run(3 * time.Second)
-			served, _ := split(flood)
+			w := newHoldingWorld(t, fullPace)
+			served := floodOfLargeLegs(w, callers)
 			require.Greater(t, len(served), 20)
-			// The key now serves them faster than the chain's budget for heavy calls does.
-			w.commits(0, slices.DeleteFunc(served, func(a *attempt) bool {
+			w.commits(0, served...)
+		})
+		// Trains free the key faster than the chain's pace of heavy calls lets them run, which no gateway can foresee.
+		t.Run(fmt.Sprint(callers, " callers in trains"), func(t *testing.T) {
+			w := newHoldingWorld(t)
+			served := floodOfLargeLegs(w, callers)
+			light := slices.DeleteFunc(slices.Clone(served), func(a *attempt) bool {
 				return strings.HasSuffix(a.last().Outcomes[0].Outcome.Reason.Detail, resolve.HeavyCalls.String())
-			})...)
+			})
+			require.Greater(t, len(light), max(20, len(served)/2))
+			w.commits(0, light...)
 		})
 	}
 }

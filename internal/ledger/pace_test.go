@@ -23,11 +23,16 @@ func requireLeastGap(t *testing.T, l *pooltest.Log, gap time.Duration) {
 }
 
 func TestSlotsComeSoonerOnlyWhileNoChainIsLate(t *testing.T) {
-	l := pooltest.New(t)
+	t.Run("version 5", func(t *testing.T) { requireQuickSlots(t, pooltest.New(t, func(g *wire.Genesis) { g.Version = 5 }), 14) })
+	t.Run("with trains", func(t *testing.T) { requireQuickSlots(t, pooltest.New(t), 22) })
+}
+
+// requireQuickSlots requires that exactly so many slots may come early after work on which its chain does not report.
+func requireQuickSlots(t *testing.T, l *pooltest.Log, quick int) {
 	params := l.Network.Params
 	l.Submit(l.Certificate(wire.Lane{}, 0, 100, 1))
 	work := l.Next().Slot()
-	for range params.Heartbeat + ledger.UsualTrain*ledger.ReportSlots {
+	for range quick {
 		requireLeastGap(t, l, params.SlotInterval()/4)
 		l.Next()
 	}

@@ -127,13 +127,12 @@ func idleLogThatLosesItsLead(t *testing.T, second func(*cluster, *sim.Node)) *cl
 	t.Parallel()
 	c := newCluster(t, 1, 4)
 	c.bootWith(20 * time.Second)
-	c.await(time.Minute, "a period of the ceiling to begin", func() bool { return c.gateway.follower.Head()%64 == 1 })
 	second(c, c.sequencers[1])
 	for _, n := range c.sequencers[2:] {
 		c.Run(70 * ms) // so that they do not ask for clocks at the same moments
 		c.bootAs(n, 0)
 	}
-	c.await(time.Minute, "the log to lose some of its lead", func() bool { return c.logAhead() < 19*time.Second })
+	c.await(time.Minute, "the log to lose some of its lead", func() bool { return c.logAhead() < 18*time.Second })
 	return c
 }
 

@@ -37,6 +37,8 @@ func TestInputGoesOnlyToTheNextLeaders(t *testing.T) {
 	for range 20 {
 		c.Run(10 * ms)
 		require.NotContains(t, c.gateway.follower.Leaders(), c.sequencers[4].ID)
+		sent := c.gateway.sent
+		c.await(2*c.Network.Params.SlotInterval(), "a live leader to order it", func() bool { return c.gateway.ordered >= sent })
 	}
 
 	c.start(c.sequencers[4])

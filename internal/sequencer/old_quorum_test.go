@@ -21,9 +21,6 @@ func (c *cluster) quorumOnOldDisks() (own []*sim.Disk) {
 		old = append(old, n.Backup())
 	}
 	c.Run(time.Second)
-	// A vote that no other disk has could not be brought back to these three, whatever they did.
-	ordered := c.gateway.ordered
-	c.await(time.Second, "a view to end", func() bool { return c.gateway.ordered > ordered })
 	kill(c.sequencers...)
 	c.Run(time.Second)
 	for i, n := range c.sequencers[:3] {

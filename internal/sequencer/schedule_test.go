@@ -105,7 +105,7 @@ func (c *cluster) loseDisk(n *sim.Node) {
 	// A vote that was cast ahead can outlive its disk and its peers' memory. That is excused only after a fallback.
 	lost := maps.Clone(c.votes)
 	c.excuse = func(member uint8) {
-		if member == n.ID.Index && lost != nil && c.metric(n, "fallback_joins_total") > 0 {
+		if c.Apart != nil && member == n.ID.Index && lost != nil && c.metric(n, "fallback_joins_total") > 0 {
 			maps.DeleteFunc(c.votes, func(key voteKey, _ sig.Hash) bool {
 				_, before := lost[key]
 				return before && key.member == member

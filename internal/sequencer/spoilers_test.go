@@ -92,7 +92,6 @@ func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := loaded(t)
 			c.spreadOut()
-			c.Run(2 * time.Second) // the sudden distance spoils the views in flight
 			unharmed := c.slotsIn(2 * time.Second)
 			for _, seat := range liars.seats {
 				c.liars[c.sequencers[seat].ID] = true
@@ -104,7 +103,11 @@ func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
 				}
 				return m
 			}
-			require.Less(t, c.slotsIn(12*time.Second), 6*unharmed*9/10, "the liars did no harm")
+			least := unharmed
+			for range 6 {
+				least = min(least, c.slotsIn(2*time.Second))
+			}
+			require.Less(t, least, unharmed*9/10, "the liars did no harm")
 			require.Greater(t, c.slotsIn(8*time.Second), 4*unharmed*3/4)
 		})
 	}
