@@ -27,7 +27,7 @@ func FuzzValues(f *testing.F) {
 	codectest.FuzzValues(f, new(wire.Genesis), new(wire.ProvenRegistry), new(wire.Outline), new(wire.Submission), new(wire.Entry),
 		new(wire.Outcomes), new(wire.ProvenOutcome), new(wire.SignedAttestation), new(wire.SignedAbsence),
 		new(wire.SignedReading), new(wire.SignedSpan), new(wire.SlotOutcomes), new(wire.Provisional),
-		new(wire.SignedListing), new(wire.Listed))
+		new(wire.SignedListing), new(wire.Listed), new(wire.PackCertificate))
 }
 
 func FuzzLists(f *testing.F) {

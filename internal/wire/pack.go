@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"errors"
+
+	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/sig"
+)
+
+// Limits of a pack. The largest slot has 4 GiB of sections, so any slot fits in one.
+const (
+	MaxPackBytes      = 64 << 30
+	MaxPackIndexBytes = 32 << 20
+)
+
+const packVersion = 1
+
+// Pack names one storage group's history of the slots from First through Last. Package pack has the format of its bytes.
+type Pack struct {
+	Coding      Coding // of its stripes, of which the group's member i keeps number i
+	First, Last Slot
+	LastBlock   sig.Hash // ties it to one log, since a recovery may give the same slots other blocks
+	Bytes       uint64   // of its body, before coding
+	IndexBytes  uint32   // at the body's end
+	Root        sig.Hash // over every chunk of every stripe
+}
+
+// PackCertificate proves that members of a storage group have read their stripes of a pack back from where they keep them.
+type PackCertificate struct {
+	Pack     Pack
+	Receipts []Endorsement // of ReceiptDigest, by ascending member
+}
+
+// ID names the pack, and its files.
+func (p *Pack) ID() sig.Hash { return sig.Digest("harborline/pack/1", p) }
+
+// VoucherDigest is what a storage node signs once it has checked all of the pack against the log.
+func (p *Pack) VoucherDigest(n *Network) sig.Hash { return n.EraDigest("harborline/pack-voucher/1", p) }
+
+// ReceiptDigest is what a storage node signs once the pack has its vouchers, and the node has read its own stripe back.
+func (p *Pack) ReceiptDigest(n *Network) sig.Hash { return n.EraDigest("harborline/pack-receipt/1", p) }
+
+// Check holds the pack to the limits that need no registry.
+func (p *Pack) Check() error {
+	switch {
+	case p.Coding.Needed == 0 || p.Coding.Needed > p.Coding.Shards:
+		return errors.New("a pack must need from one to all of its stripes")
+	case p.First == 0 || p.Last < p.First:
+		return errors.New("a pack must have a slot")
+	case p.Bytes > MaxPackBytes || p.IndexBytes > MaxPackIndexBytes:
+		return errors.New("the pack or its index is too large")
+	case p.IndexBytes == 0 || uint64(p.IndexBytes) >= p.Bytes:
+		return errors.New("a pack must have frames and an index")
+	}
+	return nil
+}
+
+// Code implements codec.Value.
+func (p *Pack) Code(c *codec.Coder) {
+	c.Version(packVersion)
+	p.Coding.Code(c)
+	codec.Uint(c, &p.First)
+	codec.Uint(c, &p.Last)
+	p.LastBlock.Code(c)
+	codec.Uint(c, &p.Bytes)
+	codec.Uint(c, &p.IndexBytes)
+	p.Root.Code(c)
+}
+
+// Code implements codec.Value.
+func (cert *PackCertificate) Code(c *codec.Coder) {
+	cert.Pack.Code(c)
+	codec.List(c, &cert.Receipts, MaxMembers)
+}
