@@ -33,7 +33,7 @@ var layers = [][]string{
 		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
 		"internal/resolve", "internal/pass", "internal/state",
 		"internal/disklog", "internal/follower", "internal/quorum", "internal/fitness", "internal/dryrun", "internal/recovery",
-		"internal/inherit", "internal/order",
+		"internal/inherit", "internal/order", "internal/pack",
 	},
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
