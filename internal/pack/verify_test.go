@@ -126,6 +126,14 @@ func TestNoForgeryIsVouchedFor(t *testing.T) {
 	}
 }
 
+// A log that a recovery has given up has true votes too.
+func TestAnotherLogCannotPassUnderThisOnesName(t *testing.T) {
+	s := randomStory(1, 4, 100)
+	h := randomStory(2, 4, 100).build(t, sevenOfTwelve)
+	h.Pack.LastBlock = s.lastBlock()
+	require.ErrorContains(t, s.verify(t, h), "do not end with the log's block")
+}
+
 func shardsOf(data []byte) (shards []wire.IndexedShard) {
 	stores := dispersal.Seal(&wire.BatchHeader{Coding: batchCoding}, []dispersal.Section{{Chain: 1, Data: data}})
 	for i := range batchCoding.Needed {
