@@ -17,8 +17,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// stateVersion 1 had no credit for verdicts, and no marks.
-const stateVersion = 2
+// stateVersion 1 had no credit for verdicts, and no marks. A state in which no pack is ordered has the bytes of version 2.
+const stateVersion = 3
 
 // State is all that the rules remember after a block. It never changes once made, and its size does not depend on
 // the length of the log.
@@ -37,6 +37,7 @@ type State struct {
 	lanes  []lane // in the order of CompareLanes
 	topics topics // the overview, then the chains
 	quotas Quotas
+	packs  []Packed // by storage group, up to the last that has any
 }
 
 type lane struct {
@@ -140,7 +141,10 @@ func (s *State) laneCount(gateway uint8) (count int) {
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	version := uint8(stateVersion)
+	version := uint8(2)
+	if len(s.packs) > 0 {
+		version = stateVersion
+	}
 	c.VersionUpTo(&version, stateVersion)
 	codec.Uint(c, &s.Slot)
 	codec.Uint(c, &s.View)
@@ -153,5 +157,7 @@ func (s *State) Code(c *codec.Coder) {
 	})
 	s.topics.code(c, version)
 	s.quotas.Code(c)
-	s.ref.Code(c)
+	if s.ref.Code(c); version > 2 {
+		s.codePacks(c)
+	}
 }

@@ -68,7 +68,7 @@ func peakStory(b *testing.B, sizeMedian, sizeP99, slots int) (s *story, saved in
 
 // kept counts the stripes, their trees, and a certificate beside each.
 func (h *holders) kept() (bytes int) {
-	cert := wire.PackCertificate{Pack: h.Pack, Receipts: make([]wire.Endorsement, len(h.stripes))}
+	cert := wire.PackCertificate{Pack: h.Pack, Receipts: make([]wire.PackReceipt, len(h.stripes))}
 	for i, stripe := range h.stripes {
 		bytes += len(stripe) + len(codec.Encode(&h.Trees[i])) + len(codec.Encode(&cert))
 	}

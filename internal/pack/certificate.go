@@ -42,28 +42,40 @@ func CodingFor(n *wire.Network, group uint8, signers int) (wire.Coding, error) {
 }
 
 // CheckVouchers is what a node asks before it gives a receipt: that more members than may lie have verified the pack.
-func CheckVouchers(n *wire.Network, p *wire.Pack, vouchers []wire.Endorsement) error {
+func CheckVouchers(n *wire.Network, p *wire.Pack, turn uint32, vouchers []wire.Endorsement) error {
 	group, err := keepersOf(n, p)
 	if err != nil {
 		return err
 	}
-	return checkSigned(group, p.VoucherDigest(n), vouchers, group.Liars+1)
+	digest := p.VoucherDigest(n, turn)
+	return checkSigned(group, len(vouchers), group.Liars+1, func(i int) (wire.Endorsement, sig.Hash) { return vouchers[i], digest })
 }
 
-// CheckCertificate is the log's rule for a certificate in a slot. n has the registry in force there, and packed is the last slot
-// of the group's ordered packs, or zero. Packs thus adjoin from slot 1 on, and each bears the Margin when it is ordered.
-func CheckCertificate(n *wire.Network, cert *wire.PackCertificate, packed, slot wire.Slot) error {
-	p := &cert.Pack
-	group, err := keepersOf(n, p)
-	switch {
-	case err != nil:
-		return err
+// CheckPlace is the log's rule for where a certificate may lie. packed is the last slot of the group's ordered packs, or zero. Packs
+// thus adjoin from slot 1 on.
+func CheckPlace(cert *wire.PackCertificate, packed, slot wire.Slot) error {
+	switch p := &cert.Pack; {
 	case p.First != packed+1:
 		return fmt.Errorf("the pack begins with slot %d, but the last one ended with slot %d", p.First, packed)
 	case p.Last >= slot:
 		return fmt.Errorf("slot %d cannot order a pack that ends with slot %d", slot, p.Last)
+	case cert.Until() < slot:
+		return fmt.Errorf("a receipt of the pack has expired before slot %d", slot)
 	}
-	return checkSigned(group, p.ReceiptDigest(n), cert.Receipts, Signers(group, p.Coding.Needed))
+	return nil
+}
+
+// CheckReceipts is the log's rule for who must have signed, given the registry in force. Each pack thus bears the Margin when it
+// is ordered.
+func CheckReceipts(n *wire.Network, cert *wire.PackCertificate) error {
+	p := &cert.Pack
+	group, err := keepersOf(n, p)
+	if err != nil {
+		return err
+	}
+	return checkSigned(group, len(cert.Receipts), Signers(group, p.Coding.Needed), func(i int) (wire.Endorsement, sig.Hash) {
+		return cert.Receipts[i].Endorsement, p.ReceiptDigest(n, cert.Receipts[i].Until)
+	})
 }
 
 func groupOf(n *wire.Network, group uint8) (*wire.Committee, error) {
@@ -84,16 +96,18 @@ func keepersOf(n *wire.Network, p *wire.Pack) (*wire.Committee, error) {
 	return group, err
 }
 
-func checkSigned(group *wire.Committee, digest sig.Hash, signed []wire.Endorsement, least int) error {
-	if len(signed) < least {
-		return fmt.Errorf("the pack has %d signatures, and needs %d", len(signed), least)
+func checkSigned(group *wire.Committee, count, least int, signed func(i int) (wire.Endorsement, sig.Hash)) error {
+	if count < least {
+		return fmt.Errorf("the pack has %d signatures, and needs %d", count, least)
 	}
 	var batch sig.Batch
-	for i, e := range signed {
+	for i, last := 0, -1; i < count; i++ {
+		e, digest := signed(i)
 		// Anyone can sign for the key of a vacant seat.
-		if int(e.Index) >= group.Size() || group.Members[e.Index].Vacant() || (i > 0 && e.Index <= signed[i-1].Index) {
+		if int(e.Index) >= group.Size() || group.Members[e.Index].Vacant() || int(e.Index) <= last {
 			return errors.New("a pack's signers must be members of its group, in ascending order")
 		}
+		last = int(e.Index)
 		batch.AddKnown(group.Key(e.Index), digest, e.Signature)
 	}
 	if !batch.AllValid() {

@@ -1,6 +1,7 @@
 package pack_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,9 +25,22 @@ func signed(n *wire.Network, digest sig.Hash, count int) (list []wire.Endorsemen
 	return list
 }
 
+const until = 129
+
+func receipts(n *wire.Network, digest sig.Hash, count int) (list []wire.PackReceipt) {
+	for _, e := range signed(n, digest, count) {
+		list = append(list, wire.PackReceipt{Endorsement: e, Until: until})
+	}
+	return list
+}
+
+func checkCertificate(n *wire.Network, cert *wire.PackCertificate, packed, slot wire.Slot) error {
+	return errors.Join(pack.CheckPlace(cert, packed, slot), pack.CheckReceipts(n, cert))
+}
+
 func certify(n *wire.Network, coding wire.Coding, signers int) *wire.PackCertificate {
 	p := wire.Pack{Coding: coding, First: 65, Last: 128, Bytes: 1000, IndexBytes: 10}
-	return &wire.PackCertificate{Pack: p, Receipts: signed(n, p.ReceiptDigest(n), signers)}
+	return &wire.PackCertificate{Pack: p, Receipts: receipts(n, p.ReceiptDigest(n, until), signers)}
 }
 
 func TestTheMarginsAreTheManuals(t *testing.T) {
@@ -51,7 +65,7 @@ func TestEveryCertificateBearsTheMargin(t *testing.T) {
 			best := wire.Coding{}
 			for needed := 1; needed <= size; needed++ {
 				coding := wire.Coding{Needed: uint8(needed), Shards: uint8(size)}
-				err := pack.CheckCertificate(n, certify(n, coding, signers), 64, 129)
+				err := checkCertificate(n, certify(n, coding, signers), 64, 129)
 				require.Equal(t, signers >= group.Quorum && signers-pack.Margin(group) >= needed, err == nil, "%+v by %d", coding, signers)
 				if err == nil {
 					best = coding
@@ -67,10 +81,10 @@ func TestEveryCertificateBearsTheMargin(t *testing.T) {
 func TestTheLogRefusesACertificate(t *testing.T) {
 	n := withStorage(12)
 	six := wire.Coding{Needed: 6, Shards: 12}
-	require.NoError(t, pack.CheckCertificate(n, certify(n, six, 11), 64, 129))
-	require.ErrorContains(t, pack.CheckCertificate(n, certify(n, six, 11), 63, 129), "the last one ended", "it leaves a hole")
-	require.ErrorContains(t, pack.CheckCertificate(n, certify(n, six, 11), 128, 129), "the last one ended", "it comes twice")
-	require.ErrorContains(t, pack.CheckCertificate(n, certify(n, six, 11), 64, 128), "cannot order")
+	require.NoError(t, checkCertificate(n, certify(n, six, 11), 64, 129))
+	require.ErrorContains(t, checkCertificate(n, certify(n, six, 11), 63, 129), "the last one ended", "it leaves a hole")
+	require.ErrorContains(t, checkCertificate(n, certify(n, six, 11), 128, 129), "the last one ended", "it comes twice")
+	require.ErrorContains(t, checkCertificate(n, certify(n, six, 11), 64, 128), "cannot order")
 	for _, c := range []struct {
 		want string
 		edit func(*wire.PackCertificate)
@@ -80,8 +94,12 @@ func TestTheLogRefusesACertificate(t *testing.T) {
 		{"is false", func(c *wire.PackCertificate) { c.Receipts[10].Index = 11 }},
 		{"is false", func(c *wire.PackCertificate) { c.Pack.Root[0]++ }},
 		{"is false", func(c *wire.PackCertificate) { c.Pack.Coding.Needed-- }},
-		{"is false", func(c *wire.PackCertificate) { c.Receipts = signed(n, c.Pack.VoucherDigest(n), 12) }},
-		{"is false", func(c *wire.PackCertificate) { c.Receipts = signed(n, c.Pack.ReceiptDigest(withStorage(13)), 12) }},
+		{"is false", func(c *wire.PackCertificate) { c.Receipts = receipts(n, c.Pack.VoucherDigest(n, until), 12) }},
+		{"is false", func(c *wire.PackCertificate) { c.Receipts[3].Until++ }},
+		{"expired", func(c *wire.PackCertificate) { c.Receipts[3].Until-- }},
+		{"is false", func(c *wire.PackCertificate) {
+			c.Receipts = receipts(n, c.Pack.ReceiptDigest(withStorage(13), until), 12)
+		}},
 		{"no storage group", func(c *wire.PackCertificate) { c.Pack.Coding.Group++ }},
 		{"11 stripes", func(c *wire.PackCertificate) { c.Pack.Coding.Shards-- }},
 		{"one to all", func(c *wire.PackCertificate) { c.Pack.Coding.Needed = 0 }},
@@ -91,7 +109,7 @@ func TestTheLogRefusesACertificate(t *testing.T) {
 	} {
 		cert := certify(n, six, 11)
 		c.edit(cert)
-		require.ErrorContains(t, pack.CheckCertificate(n, cert, 64, 129), c.want)
+		require.ErrorContains(t, checkCertificate(n, cert, 64, 129), c.want)
 	}
 }
 
@@ -102,14 +120,15 @@ func TestAReplacedMembersReceiptDoesNotCount(t *testing.T) {
 		seat := &wire.SeatChange{Role: wire.RoleStorage, Index: 3}
 		seat.Key = key
 		later := n.Amended(wire.Amendment{Slot: 100, Change: wire.Change{Revision: 1, Seat: seat}})
-		require.ErrorContains(t, pack.CheckCertificate(later, cert, 64, 129), want)
+		require.ErrorContains(t, checkCertificate(later, cert, 64, 129), want)
 	}
 }
 
 func TestVouchersIncludeAnHonestNode(t *testing.T) {
 	n := withStorage(12)
 	p := &certify(n, sevenOfTwelve, 0).Pack
-	require.NoError(t, pack.CheckVouchers(n, p, signed(n, p.VoucherDigest(n), 4)))
-	require.ErrorContains(t, pack.CheckVouchers(n, p, signed(n, p.VoucherDigest(n), 3)), "needs 4")
-	require.ErrorContains(t, pack.CheckVouchers(n, p, signed(n, p.ReceiptDigest(n), 4)), "is false")
+	require.NoError(t, pack.CheckVouchers(n, p, 1, signed(n, p.VoucherDigest(n, 1), 4)))
+	require.ErrorContains(t, pack.CheckVouchers(n, p, 1, signed(n, p.VoucherDigest(n, 1), 3)), "needs 4")
+	require.ErrorContains(t, pack.CheckVouchers(n, p, 1, signed(n, p.ReceiptDigest(n, 1), 4)), "is false")
+	require.ErrorContains(t, pack.CheckVouchers(n, p, 1, signed(n, p.VoucherDigest(n, 2), 4)), "is false")
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ChunkBytes is what one proof covers, and so the least that a read or an audit fetches.
-const ChunkBytes = 64 << 10
+const ChunkBytes = wire.PackChunkBytes
 
 const treeVersion = 1
 
@@ -21,10 +21,7 @@ type Address struct {
 }
 
 // Chunk is a holder's answer to a read, an audit or a repair.
-type Chunk struct {
-	Data             []byte
-	InStripe, InPack []sig.Hash // the proofs up to the stripe's root, and from there to the pack's
-}
+type Chunk = wire.Chunk
 
 func rowBytes(coding wire.Coding) uint64 { return uint64(coding.Needed) * ChunkBytes }
 
@@ -91,13 +88,6 @@ func (t *Tree) Prover() Prover { return Prover{merkle.New(t.Leaves), t.InPack} }
 // Chunk returns a row's data with its proofs.
 func (p Prover) Chunk(row int, data []byte) Chunk {
 	return Chunk{Data: data, InStripe: p.stripe.Proof(row), InPack: p.inPack}
-}
-
-// Code implements codec.Value.
-func (c *Chunk) Code(coder *codec.Coder) {
-	coder.Bytes(&c.Data, ChunkBytes)
-	wire.CodeProof(coder, &c.InStripe)
-	wire.CodeProof(coder, &c.InPack)
 }
 
 // Code implements codec.Value.

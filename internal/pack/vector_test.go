@@ -60,8 +60,8 @@ func TestAStoredPackStillOpens(t *testing.T) {
 func TestTheFormatIsPinned(t *testing.T) {
 	_, s := loadStored(t)
 	h := s.draw(3, 20, 120_000).build(t, sevenOfTwelve, func(b *pack.Builder) { b.SetCompressor(uncompressed) })
-	cert := wire.PackCertificate{Pack: h.Pack, Receipts: signed(s.network, h.Pack.ReceiptDigest(s.network), 12)}
-	id, voucher := h.Pack.ID(), h.Pack.VoucherDigest(s.network)
+	cert := wire.PackCertificate{Pack: h.Pack, Receipts: receipts(s.network, h.Pack.ReceiptDigest(s.network, until), 12)}
+	id, voucher := h.Pack.ID(), h.Pack.VoucherDigest(s.network, 1)
 	sum := pinned.Sum(t, 6)
 	for _, v := range []codec.Value{&cert, &id, &voucher, &h.Trees[11]} {
 		sum.Write(codec.Encode(v))

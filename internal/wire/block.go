@@ -27,6 +27,8 @@ type Body struct {
 	Next    Succession
 	// Base is the digest of the ledger's state before this block. It is zero except in the blocks that begin a page.
 	Base sig.Hash
+	// Packs, from version 6 on, have their signatures, which the rules check. No slice shows them.
+	Packs []OrderedPack
 }
 
 // Succession says who leads the view that directly follows a block's, if it builds on that block.
@@ -68,14 +70,17 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Reports, MaxBlockReports)
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
-	// A flag beside Next says that Base follows, so that a body without one has the bytes that it had before version 4.
-	const hasBase Succession = 64
+	// Flags beside Next say which later fields follow, so that a body without them has the bytes that it had before version 4.
+	const hasBase, hasPacks Succession = 64, 32
 	flagged := b.Next
 	if b.Base != (sig.Hash{}) {
 		flagged |= hasBase
 	}
+	if len(b.Packs) > 0 {
+		flagged |= hasPacks
+	}
 	if codec.Uint(c, &flagged); c.Decoding() {
-		b.Next, b.Base = flagged&^hasBase, sig.Hash{}
+		b.Next, b.Base, b.Packs = flagged&^(hasBase|hasPacks), sig.Hash{}, nil
 	}
 	if b.Next >= Successions {
 		c.Fail("unknown succession")
@@ -83,6 +88,11 @@ func (b *Body) Code(c *codec.Coder) {
 	if flagged&hasBase != 0 {
 		if b.Base.Code(c); b.Base == (sig.Hash{}) {
 			c.Fail("the base is zero")
+		}
+	}
+	if flagged&hasPacks != 0 {
+		if codec.List(c, &b.Packs, MaxBlockPacks); len(b.Packs) == 0 {
+			c.Fail("the list of packs is empty")
 		}
 	}
 }

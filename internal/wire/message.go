@@ -43,7 +43,7 @@ func IsBulk(m Message) bool {
 		return size > bulkAnswerBytes
 	case *Shards: // an empty one answers a ping
 		return len(m.Answers) > 0
-	case *History, *Base, *SnapshotPart, *CheckpointPiece, *GenesisPiece, *Records, *FoundSlices:
+	case *History, *Base, *SnapshotPart, *CheckpointPiece, *GenesisPiece, *Records, *FoundSlices, *FoundChunk:
 		return true
 	}
 	return false

@@ -7,7 +7,6 @@ which then replaces the copy here. The copies name files that only their range h
 |---|---|---|
 | [Trains](trains.md) | `47983d7b..27d6cfaf` | Halves a light load's p99, and gains nothing at the peak. Four fault tests fail, and one double vote is untraced |
 | [Withdrawals](withdrawals.md) | `6e0014d5..07cf2b02` | No bystander of a dead chain aborts. Its cost to a busy chain is not measured, and the full checks have not run |
-| [Packs](packs.md) | `6e0014d5..35606e4b` | The format, its builder, reader and check. No node uses them |
 
 Nobody but its author has reviewed any of them. Before one is taken in, review the existing tests that it changes.
 
