@@ -23,16 +23,11 @@ func requireLeastGap(t *testing.T, l *pooltest.Log, gap time.Duration) {
 }
 
 func TestSlotsComeSoonerOnlyWhileNoChainIsLate(t *testing.T) {
-	t.Run("version 5", func(t *testing.T) { requireQuickSlots(t, pooltest.New(t, func(g *wire.Genesis) { g.Version = 5 }), 14) })
-	t.Run("with trains", func(t *testing.T) { requireQuickSlots(t, pooltest.New(t), 22) })
-}
-
-// requireQuickSlots requires that exactly so many slots may come early after work on which its chain does not report.
-func requireQuickSlots(t *testing.T, l *pooltest.Log, quick int) {
+	l := pooltest.New(t)
 	params := l.Network.Params
 	l.Submit(l.Certificate(wire.Lane{}, 0, 100, 1))
 	work := l.Next().Slot()
-	for range quick {
+	for range params.Heartbeat + 12 {
 		requireLeastGap(t, l, params.SlotInterval()/4)
 		l.Next()
 	}
@@ -43,6 +38,21 @@ func requireQuickSlots(t *testing.T, l *pooltest.Log, quick int) {
 	l.Report(wire.Report{Chain: 1, Slot: l.State.Slot})
 	l.Next()
 	requireLeastGap(t, l, params.SlotInterval()/4)
+}
+
+func TestAChainIsLateSoonerUnderVersion5(t *testing.T) {
+	l := pooltest.New(t, func(g *wire.Genesis) { g.Version = 5 })
+	params := l.Network.Params
+	for slot := range params.Heartbeat + 5 {
+		d := ledger.NewDraft(l.State, l.State.View+1, l.NextTime())
+		if slot == 0 {
+			require.NoError(t, d.AddBatch(wire.CertifiedBatch{Header: l.Certificate(wire.Lane{}, 0, 100, 1).Header}))
+		} else {
+			requireLeastGap(t, l, params.SlotInterval()/4)
+		}
+		_, l.State = d.Seal(nil, wire.InTurn)
+	}
+	requireLeastGap(t, l, params.SlotInterval())
 }
 
 func TestSlotsKeepTheirIntervalIfSteadyOrOfOldRules(t *testing.T) {
