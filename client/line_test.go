@@ -192,6 +192,39 @@ func TestATransactionDoesNotPassItsSignersBundleThroughAnotherGateway(t *testing
 	})
 }
 
+func TestOnlyOneOfASignersBundlesWaitsForItsCallsAtTwoGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 10 * time.Millisecond
+		s := newSender(t)
+		gateways := newFakes(t, s.saves, s.saves)
+		for _, g := range gateways {
+			g.lag.Store(int64(trip))
+		}
+		c := dial(t, gateways, client.Options{AllGateways: true})
+		s.send(c, "chain-1") // the streams are open after this
+		s.requireAllInOrder()
+		round := func() (took time.Duration, used int) {
+			began, before := time.Now(), gateways[0].received.Load()
+			s.send(c, "chain-1")
+			s.send(c, "chain-2")
+			s.send(c, "chain-1", "chain-2")
+			s.requireAllInOrder()
+			return time.Since(began), 1 + min(int(gateways[0].received.Load()-before)%3, 1)
+		}
+		waited, used := round()
+		require.Equal(t, 2, used)
+		for range 10 {
+			time.Sleep(time.Second)
+			took, used := round()
+			require.LessOrEqual(t, took, waited-trip)
+			require.Equal(t, 1, used)
+		}
+		time.Sleep(10 * time.Second)
+		_, used = round()
+		require.Equal(t, 2, used, "after a time without bundles, calls go to their chains' gateways again")
+	})
+}
+
 func TestRetriesKeepASignersOrder(t *testing.T) {
 	for _, code := range []client.Code{client.CodeChainLagging, client.CodeOverloaded, client.CodeUnavailable} {
 		t.Run(string(code), func(t *testing.T) {

@@ -200,10 +200,18 @@ class Pursuit<T> implements Member {
     if (signal?.aborted) throw borrowed(signal.reason);
     signal?.addEventListener("abort", this.#abort);
     this.#turn = this.plan.join?.(this);
+    this.#keepCompany(performance.now());
     this.#turn?.clearWay();
     const refusal = this.#turn?.refusalAhead;
     if (refusal && !this.#takeRetry(refusal, performance.now())) this.#fail(copyOf(refusal));
     else if (this.#hasTurn(performance.now())) this.#launch();
+  }
+
+  /** Puts first the gateway that its signer's calls stay at, if that is well. */
+  #keepCompany(now: number): void {
+    const [gateway, traffic] = [this.#turn?.company, this.plan.traffic];
+    if (!gateway || !this.#idle.includes(gateway) || gateway.penalty(now) > 0) return;
+    if (!traffic || !gateway.pauses.find(traffic, now)) this.#prefer(gateway);
   }
 
   openAt(): Gateway[] {

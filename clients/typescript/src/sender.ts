@@ -3,6 +3,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 
 import { maxLeadMs, nowMs } from "./clock.js";
+import { Companies } from "./company.js";
 import type { Network } from "./network.js";
 import { Book } from "./order/book.js";
 import type { LineKey } from "./order/call.js";
@@ -48,6 +49,7 @@ export function* busySenders(network?: Network): Generator<Sender> {
 
 export class Sender {
   readonly book = new Book<Trace, Queue>();
+  readonly companies = new Companies();
   /** Its own lane serves all its keys, so that a chain has few lanes to remember. */
   #last: Position = { lane: freshLane(), number: 0 };
 

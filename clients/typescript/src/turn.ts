@@ -73,6 +73,24 @@ export class Turn {
     this.#call = sending.call;
     this.#call.owner.turn = this;
     for (const { before, line } of this.#spots) if (before && line?.head) turnOf(line.head).member.hurry();
+    this.#noteSplit();
+  }
+
+  /** Finds the signers for whose calls at two gateways it has to wait. */
+  #noteSplit(): void {
+    const earlier = this.#spots.flatMap(({ signer, before }) => {
+      const at = before && turnOf(before).member.openAt().at(-1);
+      return at ? { signer, at } : [];
+    });
+    for (const { signer, at } of earlier) {
+      if (earlier.some((other) => other.signer === signer && other.at !== at))
+        this.sending.sender.companies.begin(signer, at);
+    }
+  }
+
+  /** The gateway at which the calls of one of its signers stay together. */
+  get company(): Gateway | undefined {
+    return this.#spots.map(({ signer }) => this.sending.sender.companies.gatewayOf(signer)).find(Boolean);
   }
 
   get #spots(): Spot[] {
@@ -178,6 +196,7 @@ export class Turn {
       const last = queue.lastOpen.get(gateway);
       if (!last || turnOf(last).#number < this.#number) queue.lastOpen.set(gateway, spot);
       if (this.#call.isUnsent) queue.sent++;
+      if (this.#spots.length > 1) this.sending.sender.companies.noteBundle(spot.signer, gateway);
     }
     if (this.#call.isUnsent) this.sending.depart();
     this.#refusal = undefined;

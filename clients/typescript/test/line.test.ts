@@ -192,6 +192,25 @@ test("a transaction does not pass its signer's bundle through another gateway", 
   assert.deepEqual(s.received, [0, 2]);
 });
 
+test("only one of a signer's bundles waits for its calls at two gateways", async (t) => {
+  const s = sender(t, { tripMs: 30 }, { tripMs: 30 });
+  const gatewaysUsed = async () => {
+    const before = [...s.received];
+    for (const chains of [[2], [3], [2, 3]]) s.send(chains);
+    await s.allInOrder();
+    return s.received.filter((count, i) => count > (before[i] ?? 0)).length;
+  };
+  for (let i = 0; i < 50; i++) s.send([2]); // a light client has only one gateway
+  await s.allInOrder();
+  assert.equal(await gatewaysUsed(), 2);
+  for (let i = 0; i < 10; i++) {
+    await s.pass(1_000);
+    assert.equal(await gatewaysUsed(), 1);
+  }
+  await s.pass(10_000);
+  assert.equal(await gatewaysUsed(), 2, "after a time without bundles, calls go to their chains' gateways again");
+});
+
 for (const code of ["chain_lagging", "overloaded", "unavailable"]) {
   test(`retries after ${code} keep a signer's order`, async (t) => {
     let paused = true;
