@@ -18,7 +18,7 @@ type slicing struct {
 // slice cuts the block, and notes the slot in each topic that it touches.
 func (d *Draft) slice() slicing {
 	s, before := d.next, d.parent.slicing
-	touched, cut := d.body.Cut(d.n.ChainCount(), s.LastSlice)
+	touched, cut := d.body.Cut(d.n.ChainCount(), s.LastSlice, d.cast()...)
 	changed := slices.Concat(before.touched, touched)
 	slices.Sort(changed)
 	changed = slices.Compact(changed)

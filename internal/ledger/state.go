@@ -17,7 +17,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// stateVersion 1 had no credit for verdicts, and no marks. A state in which no pack is ordered has the bytes of version 2.
+// stateVersion 1 had no credit for verdicts, and no marks. A state with nothing for packs or withdrawals has the bytes of version 2.
 const stateVersion = 3
 
 // State is all that the rules remember after a block. It never changes once made, and its size does not depend on
@@ -141,7 +141,7 @@ func (s *State) laneCount(gateway uint8) (count int) {
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	version := uint8(2)
+	version := s.topics.version()
 	if len(s.packs) > 0 {
 		version = stateVersion
 	}

@@ -15,9 +15,10 @@ type topic struct {
 	lastReport wire.Slot
 	// unreported lists the slots with work that no admitted report covers, ascending. Of those older than
 	// ReportAge it keeps one, since any report that can still be admitted covers them all.
-	unreported []wire.Slot
-	credit     verdictCredit
-	marks      marks
+	unreported  []wire.Slot
+	credit      verdictCredit
+	withdrawals verdictCredit // none is earned before version 6 of the rules
+	marks       marks
 }
 
 // awaited reports whether a bundle may still depend on a report that the chain owes.
@@ -100,6 +101,16 @@ func (ts *topics) anyOwing(holds func(*topic) bool) bool {
 	return false
 }
 
+// version is the lowest that a state with these topics is written in, so the bases of earlier rules keep their digests.
+func (ts *topics) version() uint8 {
+	for id := range ts.count {
+		if ts.at(wire.ChainID(id)).withdrawals != (verdictCredit{}) {
+			return stateVersion
+		}
+	}
+	return 2
+}
+
 func (ts *topics) code(c *codec.Coder, version uint8) {
 	list := make([]topic, ts.count)
 	for id := range list {
@@ -112,6 +123,9 @@ func (ts *topics) code(c *codec.Coder, version uint8) {
 		if version > 1 {
 			t.credit.Code(c)
 			t.marks.Code(c)
+		}
+		if version > 2 {
+			t.withdrawals.Code(c)
 		}
 	})
 	if c.Decoding() {

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrVerdicts is the fault of a report that no honest executor makes.
-var ErrVerdicts = errors.New("the report has more verdicts than its chain can have been asked for")
+var ErrVerdicts = errors.New("the report has more verdicts or withdrawals than its chain can have been asked for")
 
 // leastLegBytes is under the size of any bundle's entry in a section.
 const leastLegBytes = 200
@@ -23,14 +23,13 @@ type verdictCredit struct{ older, newer uint64 }
 
 func creditPeriod(p wire.Params) wire.Slot { return p.Deadline + p.ReportAge + 1 }
 
-func (c *verdictCredit) earn(sectionBytes uint32) { c.newer += uint64(sectionBytes / leastLegBytes) }
-
-func (c *verdictCredit) covers(r *wire.Report) bool {
-	return uint64(len(r.Verdicts)) <= c.older+c.newer
+func (c *verdictCredit) earn(sectionBytes uint32, perLeg uint64) {
+	c.newer += perLeg * uint64(sectionBytes/leastLegBytes)
 }
 
-func (c *verdictCredit) spend(r *wire.Report) {
-	verdicts := uint64(len(r.Verdicts))
+func (c *verdictCredit) covers(verdicts uint64) bool { return verdicts <= c.older+c.newer }
+
+func (c *verdictCredit) spend(verdicts uint64) {
 	fromOlder := min(verdicts, c.older)
 	c.older, c.newer = c.older-fromOlder, c.newer-(verdicts-fromOlder)
 }
@@ -49,7 +48,9 @@ func (s *State) Refuses(n *wire.Network, slot wire.Slot, r *wire.Report) error {
 	switch {
 	case n.Suspended(r.Chain):
 		return ErrSuspended
-	case metered(n, slot) && !s.topics.at(r.Chain).credit.covers(r):
+	case metered(n, slot) && !s.topics.at(r.Chain).credit.covers(uint64(len(r.Verdicts))):
+		return ErrVerdicts
+	case len(r.Withdrawals) > 0 && !s.topics.at(r.Chain).withdrawals.covers(withdrawalsCost(r)):
 		return ErrVerdicts
 	}
 	return nil

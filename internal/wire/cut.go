@@ -17,7 +17,8 @@ func (e EncodedSlice) Digest() sig.Hash { return sig.DigestBytes(sliceTag, e) }
 
 // Cut divides a body among the overview and so many chains, as Slice says. It returns in order the topics whose slices are not
 // empty, and those slices. prev gives each one's Slice.Prev. The body's sections and reports must be of those chains.
-func (b *Body) Cut(chains int, prev func(ChainID) Slot) ([]ChainID, []EncodedSlice) {
+// The reports that the ledger has cast come last.
+func (b *Body) Cut(chains int, prev func(ChainID) Slot, cast ...Report) ([]ChainID, []EncodedSlice) {
 	c := cutters.Get().(*cutter)
 	defer cutters.Put(c)
 	c.parts = slices.Grow(c.parts[:0], chains+1)[:chains+1]
@@ -25,7 +26,10 @@ func (b *Body) Cut(chains int, prev func(ChainID) Slot) ([]ChainID, []EncodedSli
 		c.addBatch(uint16(i), &b.Batches[i])
 	}
 	for i := range b.Reports {
-		c.addReport(&b.Reports[i])
+		c.addReport(&b.Reports[i], false)
+	}
+	for i := range cast {
+		c.addReport(&cast[i], true)
 	}
 	return c.finish(prev)
 }
@@ -73,7 +77,7 @@ func (c *cutter) addBatch(index uint16, batch *CertifiedBatch) {
 	}
 }
 
-func (c *cutter) addReport(r *Report) {
+func (c *cutter) addReport(r *Report, cast bool) {
 	c.bare = Report{Chain: r.Chain, Slot: r.Slot, Prev: r.Prev, Fingerprint: r.Fingerprint}
 	c.head = codec.Append(c.head[:0], &c.bare)
 	c.head = c.head[:len(c.head)-1]
@@ -84,7 +88,9 @@ func (c *cutter) addReport(r *Report) {
 			}
 		}
 	}
-	c.beginReport(Overview)
+	if !cast {
+		c.beginReport(Overview)
+	}
 	c.beginReport(r.Chain)
 	for i := range r.Verdicts {
 		v := &r.Verdicts[i]

@@ -80,6 +80,7 @@ type Report struct {
 	// report that the log has. It is short because it guards against mistakes; against liars there are roots.
 	Fingerprint [8]byte
 	Verdicts    []Verdict
+	Withdrawals []Withdrawal // from version 6 of the rules on; slices leave them out
 }
 
 // Digest is what the chain's executors sign for a final slot. See also DigestOn.
@@ -143,7 +144,7 @@ func listOf[T any](length uint8) []T {
 func (r *Report) Code(c *codec.Coder) { r.code(c, MaxDetailBytes) }
 
 func (r *Report) code(c *codec.Coder, maxDetail int) {
-	codec.Uint(c, &r.Chain)
+	r.codeWithdrawals(c)
 	codec.Uint(c, &r.Slot)
 	codec.Uint(c, &r.Prev)
 	c.Fixed(r.Fingerprint[:])

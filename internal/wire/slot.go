@@ -100,7 +100,7 @@ const Overview ChainID = 0
 //
 // A chain's slice has the batches with a section for it, cut down to that section; its own admitted reports;
 // and the other reports that name it. Each report is cut down to the verdicts that name the chain. The overview
-// has every batch whole, and every report without its verdicts.
+// has every batch whole, and every report without its verdicts. Only chains are shown the reports that the ledger has cast.
 type Slice struct {
 	Prev    Slot // the last earlier slot in which this topic's slice was not empty, or 0
 	Batches []OrderedBatch
