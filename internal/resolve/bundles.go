@@ -63,9 +63,9 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
-	if r.Chain == c.cfg.Chain && c.forfeits() {
+	if r.MadeBy(c.cfg.Chain) && c.forfeits() {
 		c.confirmed = r.Slot
-	} else if r.Chain == c.cfg.Chain {
+	} else if r.MadeBy(c.cfg.Chain) {
 		if len(c.unconfirmed) == 0 || !c.sameReport(c.unconfirmed[0].Report, r) {
 			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
 		}
@@ -205,6 +205,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 // it can never be admitted, so none of their verdicts will ever count.
 func (c *Chain) rollBack() {
 	c.counts.Rollbacks++
+	c.forgetWithdrawals()
 	again, stackLost := c.stack, len(c.stack) > 0
 	for _, it := range again {
 		c.uncover(it)
@@ -256,12 +257,13 @@ func (c *Chain) lastReport() wire.Slot {
 func (c *Chain) report() *wire.Report {
 	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
 	if c.forfeits() {
-		c.verdicts = c.verdicts[:0]
+		c.verdicts, c.withdrawals = c.verdicts[:0], nil
 		return nil
-	} else if len(c.verdicts) == 0 && !heartbeat && !c.asksTime {
+	} else if len(c.verdicts)+len(c.withdrawals) == 0 && !heartbeat && !c.asksTime {
 		return nil
 	}
 	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts, nil)}
+	r.Withdrawals, c.withdrawals = c.withdrawals, nil
 	copy(r.Fingerprint[:], c.digest[:])
 	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
 	c.updateDigest()

@@ -66,6 +66,7 @@ type Chain struct {
 	asksTime       bool   // so it sends a report, even without verdicts
 	ready          line
 	verdicts       []wire.Verdict
+	withdrawals    []wire.Withdrawal
 	ended          []wire.Outcome
 	endedFor       []uint8
 	endedBy        []wire.Call
@@ -184,6 +185,7 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	c.admitBatches(final, &in)
 	c.tryReady(phaseDeciding)
 	c.endGuessing()
+	c.withdraw()
 	c.asksTime = (heeded || len(c.keys.rescheduled) > 0) && c.setAlarm()
 	c.asksTime = c.asksTime || c.mustAskTime()
 	if c.hasWorked() && !c.quirks().UnreportedWork {
@@ -331,7 +333,7 @@ func (c *Chain) nextDeadline(covered wire.Slot) (next wire.Slot) {
 	if covered > c.lastReport() {
 		consider((c.slot/p.Heartbeat + 1) * p.Heartbeat)
 	}
-	return next
+	return c.nextWithdrawal(next)
 }
 
 // Digest is the last Output.Digest, or that of a new or restored chain.

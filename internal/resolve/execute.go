@@ -74,6 +74,7 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 			}
 			it.args, it.messages, it.call = nil, nil, nil
 		}
+		c.keepHeader(it, h)
 		c.keep(it, ready)
 		c.open(it)
 		if c.forfeits() {

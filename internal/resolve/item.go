@@ -40,6 +40,7 @@ type item struct {
 	decider  wire.ChainID
 	messages []wire.LegMessage
 	amounts  *amounts    // nil unless the bundle has open amounts; it gathers their values too
+	header   []byte      // encoded, if the chain may come to withdraw from its bundle
 	refusal  wire.Reason // of a call that was overtaken or met a limit on arrival, and only has to say so
 
 	// How far it has come.
@@ -60,15 +61,16 @@ type item struct {
 	standing
 	revoked []app.Account // of a change of keys: those that its last run took authority from
 
-	spent          uint64 // the fuel of its own runs
-	output         uint64 // as outputOf counts it; in a group, the most of any order
-	late           legSet // those whose yes left the deciding leg no turn
-	postponed      bool   // its last run was too large for what was left of a slot
-	passedAsHolder bool   // it holds keys, and a later call of its sender has taken effect
-	passedInLine   bool   // a later call of its sender has gone ahead on the strength of its claims
-	squeezed       bool   // another call may have used the room in a counter that later calls of its sender left for it
-	lent           uint64 // the room that later calls of its sender have used in counters that it needs
-	claimedIn      uint64 // the version of the application that made its last claims, plus one
+	withdrawn      wire.Slot // of its last withdrawal, or 0
+	spent          uint64    // the fuel of its own runs
+	output         uint64    // as outputOf counts it; in a group, the most of any order
+	late           legSet    // those whose yes left the deciding leg no turn
+	postponed      bool      // its last run was too large for what was left of a slot
+	passedAsHolder bool      // it holds keys, and a later call of its sender has taken effect
+	passedInLine   bool      // a later call of its sender has gone ahead on the strength of its claims
+	squeezed       bool      // another call may have used the room in a counter that later calls of its sender left for it
+	lent           uint64    // the room that later calls of its sender have used in counters that it needs
+	claimedIn      uint64    // the version of the application that made its last claims, plus one
 	forecasting    certainty
 
 	// Nothing below is part of the chain's state.
@@ -185,7 +187,7 @@ func (c *Chain) addSpare(it *item) {
 }
 
 func (it *item) measure() int {
-	size := it.inputBytes() + len(it.effect.result)
+	size := it.inputBytes() + len(it.header) + len(it.effect.result)
 	for _, event := range it.effect.events {
 		size += len(event.Data)
 	}

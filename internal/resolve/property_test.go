@@ -71,6 +71,7 @@ func newSchedule(seed uint64) *schedule {
 			c.Limits[resolve.BacklogBytes] *= 300
 		}
 	})
+	s.casts = true
 	s.lagFlag, s.liar = rng.IntN(2) == 0, pick[wire.ChainID](rng, 0, 0, chainCount)
 	s.mix = []string{"get", "set", "hop", "add", "add", "take", "take"}
 	s.mix = append(s.mix, slices.Repeat([]string{"add", "add", "take"}, pick(rng, 0, 0, 3, 20))...)

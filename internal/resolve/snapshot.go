@@ -184,6 +184,7 @@ func (it *itemEntry) Code(c *codec.Coder) {
 const blockMark = 127
 
 func (it *item) codeProgress(c *codec.Coder) {
+	it.codeWithdrawal(c)
 	codec.Uint(c, &it.stage)
 	codec.Uint(c, &it.votes)
 	c.Bool(&it.inLine)

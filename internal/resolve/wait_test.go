@@ -2,7 +2,6 @@ package resolve_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -190,20 +189,6 @@ func TestAFloodOfSmallFalseClaimsKeepsNoOtherPaymentOut(t *testing.T) {
 	}
 }
 
-func TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut(t *testing.T) {
-	s := newStory(t)
-	s.cutOff = 3
-	s.send(1, 2, legs{1: {take(0, firstCount)}, 2: {take(0, 100)}, 3: nil})
-	funded := s.bundle(2, 2, take(0, 1))
-	s.run(int(s.params.Deadline) + 5)
-	var broken error
-	if s.endings([]*submission{funded})["committed"] == 0 {
-		s.expect(funded, wire.Conflict, 2+longestWait)
-		broken = errors.New("a claim without funds held the whole counter until the funded bundle gave up")
-	}
-	knownbug.Shows(t, broken)
-}
-
 // endsOfLongWaits has a key come free in slot 201, after waits of many lengths. The leg's report then takes some slots.
 func endsOfLongWaits(t *testing.T, patience wire.Slot, reportSlots int) map[wire.Cause]int {
 	causes := map[wire.Cause]int{}
@@ -267,27 +252,4 @@ func TestADecidingLegThatWaitsPastItsLastTurnSaysNo(t *testing.T) {
 		s.run(201)
 		return s.endings([]*submission{late})["conflict"] == 1
 	})
-}
-
-// Chain 1 has a pool, 3 decides, and 2 is dead. Bundles that do not touch it come every ten slots.
-func TestADeadChainsBundlesAbortNoOthersAtAPool(t *testing.T) {
-	endings := func(dead wire.ChainID) map[string]int {
-		s := newStory(t)
-		s.cutOff = dead
-		for sender := range resolve.DefaultLimits()[resolve.LegsPerGroup] {
-			s.send(byte(1+sender), 3, legs{1: {set(0, 1)}, 2: nil, 3: nil})
-		}
-		var others []*submission
-		for ; s.slot < s.params.Deadline; s.run(10) {
-			others = append(others, s.send(byte(100+len(others)), 3, legs{1: {set(0, 2)}, 3: nil, 4: nil}))
-		}
-		s.run(20)
-		return s.endings(others)
-	}
-	require.Equal(t, map[string]int{"committed": 20}, endings(0))
-	var broken error
-	if got := endings(2); got["committed"] < 20 {
-		broken = fmt.Errorf("the bundles of healthy chains ended as %v", got)
-	}
-	knownbug.Shows(t, broken)
 }

@@ -203,6 +203,7 @@ type world struct {
 	params    wire.Params
 	unchained bool // the log admits a report whatever its predecessor
 	lagFlag   bool
+	casts     bool         // the log answers withdrawals; otherwise a bundle with a silent chain lasts until its deadline
 	liar      wire.ChainID // it is shown no report
 	before    func()       // if not nil, it is called once a slot has its number, and before any chain steps it
 	digests   hash.Hash    // if not nil, it takes each chain's digest after each slot
@@ -270,6 +271,7 @@ func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
 func (w *world) slice(id wire.ChainID, reports []wire.Report, deliveries []delivery) resolve.Input {
 	in := resolve.Input{Slot: w.slot, Time: timeOf(w.slot)}
 	for _, r := range reports {
+		r.Withdrawals = nil
 		r.Verdicts = slices.DeleteFunc(slices.Clone(r.Verdicts), func(v wire.Verdict) bool {
 			return !slices.Contains(v.Chains, id)
 		})
@@ -297,6 +299,10 @@ func (w *world) step(arrived []wire.Report, deliveries []delivery) (made []wire.
 		w.before()
 	}
 	reports := w.admit(arrived)
+	if w.casts {
+		lastReport := func(id wire.ChainID) wire.Slot { return w.lastReport[id] }
+		reports = append(reports, wire.Casting{Params: w.params, Slot: w.slot, Chains: chainCount, LastReport: lastReport}.For(reports)...)
+	}
 	var lagging []wire.ChainID
 	for id, slots := range w.unreported {
 		if w.lagFlag && len(slots) > 0 && w.slot-slots[0] > w.params.ReportAge {
