@@ -122,8 +122,8 @@ func (c *Chain) longestWait(it *item) wire.Slot {
 		return untilDeadline
 	}
 	p := c.cfg.Params
-	longest := p.Patience + (p.Patience+1)/2
-	toReport := max(p.Patience, p.ReportAge/4) // before the deciding leg's last turn
+	longest := p.LegWait()
+	toReport := p.ReportMargin() // before the deciding leg's last turn
 	if lastTurn := p.Deadline - p.ReportAge; c.holdsAlone(it) && lastTurn > longest+toReport {
 		return lastTurn - toReport
 	}

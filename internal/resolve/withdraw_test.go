@@ -13,7 +13,7 @@ import (
 )
 
 // With the default parameters, a bundle of slot 1 is withdrawn from in these slots. The log answers in the next.
-const silentTurn, stalledTurn = 17, 41
+const silentTurn, stalledTurn = 17, 51
 
 func newCastingStory(t *testing.T, edits ...func(*resolve.Config)) *story {
 	s := newStory(t, edits...)

@@ -32,16 +32,22 @@ type WithdrawalTurns struct {
 	// Silent is for a chain that has not reported on the bundle's slot. One that runs has made a heartbeat by then,
 	// and the calls that wait still have some patience left.
 	Silent Slot
-	// Stalled is for any chain, since no leg waits so long for a key. It is zero if the bundle's only other leg decides,
-	// because such a leg may.
+	// Stalled is for any chain, since a leg's wait has ended by then, and its report has had the time to land. It is zero
+	// if the bundle's only other leg decides, because such a leg may wait longer.
 	Stalled Slot
 }
 
+// LegWait is how long a leg may wait for other calls while its bundle holds keys elsewhere.
+func (p Params) LegWait() Slot { return p.Patience + (p.Patience+1)/2 }
+
+// ReportMargin is the time that the rules leave a working chain's report to reach the log.
+func (p Params) ReportMargin() Slot { return max(p.Patience, p.ReportAge/4) }
+
 // TurnsToWithdraw returns those of a bundle with so many legs.
 func (p Params) TurnsToWithdraw(place Place, legs int, decider ChainID) WithdrawalTurns {
-	turns := WithdrawalTurns{Silent: place.Slot + max(p.Heartbeat, p.Patience*4/5)}
+	turns := WithdrawalTurns{Silent: place.Slot + max(p.Heartbeat, p.ReportMargin()*4/5)}
 	if legs > 2 || decider == 0 {
-		turns.Stalled = max(place.Slot+2*p.Patience, turns.Silent)
+		turns.Stalled = max(place.Slot+p.LegWait()+p.ReportMargin(), turns.Silent)
 	}
 	return turns
 }
