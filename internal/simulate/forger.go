@@ -17,6 +17,7 @@ type forger struct {
 	*run
 	sections           map[sig.Hash][]byte // pushed, by root
 	planned            []plannedVerdict
+	withdrawals        []plannedWithdrawal
 	admitted, lastWork wire.Slot
 	silentUntil        wire.Slot
 }
@@ -59,7 +60,7 @@ func (r *run) forger(seat wire.NodeID) {
 func (f *forger) deliver(p *wire.ProvenSlice) {
 	slot := p.Header.Slot
 	for _, report := range p.Slice.Reports {
-		if report.Chain == f.forged {
+		if report.MadeBy(f.forged) {
 			f.admitted = report.Slot
 		}
 	}
@@ -70,13 +71,14 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 			f.plan(wire.Verdict{
 				ID: e.Header.ID(), Place: wire.Place{Slot: slot, Batch: batch.Index}, Chains: e.Header.Chains(),
 			}, e.Header.Amounts)
+			f.planWithdrawal(e.Header, wire.Place{Slot: slot, Batch: batch.Index})
 		}
 	}
 	if !f.calm() && f.Chance(0.01) {
 		f.silentUntil = slot + 2*f.Network.Params.ReportAge
 	}
 	f.planned = slices.DeleteFunc(f.planned, func(v plannedVerdict) bool { return v.from+verdictSlots <= slot })
-	report := wire.Report{Chain: f.forged, Slot: slot, Prev: f.admitted}
+	report := wire.Report{Chain: f.forged, Slot: slot, Prev: f.admitted, Withdrawals: f.dueWithdrawals(slot)}
 	for _, v := range f.planned {
 		if v.from <= slot {
 			report.Verdicts = append(report.Verdicts, v.Verdict)
@@ -85,7 +87,7 @@ func (f *forger) deliver(p *wire.ProvenSlice) {
 	if !f.calm() && f.lie("forger floods", 0.05) {
 		report.Verdicts = slices.Repeat([]wire.Verdict{{Chains: f.traffic.chains(), Reason: falseNo}}, floodVerdicts)
 	}
-	if slot >= f.silentUntil && (len(report.Verdicts) > 0 || f.lastWork > f.admitted) {
+	if slot >= f.silentUntil && (len(report.Verdicts)+len(report.Withdrawals) > 0 || f.lastWork > f.admitted) {
 		f.sign(report)
 	}
 }

@@ -36,6 +36,7 @@ func expected() []string {
 		"expired", "state_full", "proven by the log")
 	add("path/", "checkpoint", "missed report", "lag flag", "leader skipped", "sequencer caught up",
 		"shards repaired", "lane given up", "log ahead of the clocks", "swindler was believed", "migration", "snapshot adopted", "snapshot adopted while running ahead")
+	add("", "lie/forger withdraws", "lie/forger hides the deciding leg", "path/a no is cast for an overdue chain")
 	add("", "path/right guess", "path/checkpoint with pages", "fault/failing pages", "fault/power cut in pages", "fault/rotten page")
 	add("", "path/reports under one signature", "path/slices in one message")
 	add("", "path/a shared seat stops alone", "fault/failed shared note", "fault/power cut in a shared note")

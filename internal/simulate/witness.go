@@ -222,6 +222,10 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 		}
 	}
 	for _, r := range p.Slice.Reports {
+		if r.Cast() {
+			w.checkCast(h.Slot, &r)
+			continue
+		}
 		w.holds(logRules, h.Slot <= r.Slot+w.Network.Params.ReportAge,
 			"slot %d admits chain %d's report for slot %d", h.Slot, r.Chain, r.Slot)
 		if r.Chain == p.Topic { // other chains see only some of its verdicts

@@ -47,6 +47,9 @@ var errandsFile []byte
 //go:embed trains.toml
 var trainsFile []byte
 
+//go:embed withdrawals.toml
+var withdrawalsFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -81,13 +84,14 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order, zones, errands, trains struct {
+	var file, ahead, losses, eras, order, zones, errands, trains, withdrawals struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
 		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
 		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones),
-		tomlfile.Decode("errands.toml", errandsFile, &errands), tomlfile.Decode("trains.toml", trainsFile, &trains))
+		tomlfile.Decode("errands.toml", errandsFile, &errands), tomlfile.Decode("trains.toml", trainsFile, &trains),
+		tomlfile.Decode("withdrawals.toml", withdrawalsFile, &withdrawals))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -109,7 +113,10 @@ func Bugs() ([]Bug, error) {
 	for i := range trains.Bugs {
 		trains.Bugs[i].WhyNoWorkload = "no workload gives a false hint"
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs), err
+	for i := range withdrawals.Bugs {
+		withdrawals.Bugs[i].WhyNoWorkload = "no workload has a chain that withdraws out of turn"
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs, withdrawals.Bugs), err
 }
 
 // Edits lists all that the bug changes.
