@@ -117,6 +117,7 @@ import (
 //		// report that the log has. It is short because it guards against mistakes; against liars there are roots.
 //		Fingerprint [8]byte
 //		Verdicts    []Verdict
+//		Withdrawals []Withdrawal // from version 6 of the rules on; slices leave them out
 //	}
 //
 //	// FinalHeader is a header with its proof.
@@ -155,6 +156,13 @@ import (
 //		Chains []ChainID // all of the bundle's, in its header's order
 //		Reason Reason
 //		Values []uint64 // in a yes: of the open amounts that the chain sets, in the header's order
+//	}
+//
+//	// Withdrawal asks the log to end a bundle that keeps other calls waiting on the reporting chain.
+//	type Withdrawal struct {
+//		Place Place
+//		// Header is the bundle's, encoded. Its hash is the id, so no chain can mislead the ledger about which leg decides.
+//		Header []byte
 //	}
 //
 //	// Approval is an owner's or an admin's signature of a change.

@@ -342,7 +342,7 @@ type (
 const (
 	Committed = wire.Committed
 	Failed    = wire.Failed    // the application refused a call
-	TimedOut  = wire.TimedOut  // a verdict was still missing at the deadline
+	TimedOut  = wire.TimedOut  // a verdict was still missing at the deadline, or overdue while other calls waited
 	Lagging   = wire.Lagging   // one of its chains was too far behind when it was ordered
 	Conflict  = wire.Conflict  // a call waited too long for a held key
 	Busy      = wire.Busy      // a chain reached a limit on open or waiting work

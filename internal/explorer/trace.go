@@ -25,7 +25,7 @@ type trace struct {
 }
 
 type loggedVerdict struct {
-	Ran    wire.Slot  `json:"ran_slot"`
+	Ran    wire.Slot  `json:"ran_slot"` // zero for a no that the ledger has cast
 	Logged wire.Slot  `json:"logged_slot"`
 	Reason *pb.Reason `json:"reason"`
 }

@@ -95,6 +95,7 @@ func newCurrentSchedule(seed uint64) *schedule {
 	s := newSchedule(seed)
 	if resolve.Limit(seed%uint64(drawnLimits)) == resolve.LegsPerKey {
 		s.senders, s.mix = 100, append(s.mix, slices.Repeat([]string{"set"}, len(s.mix))...)
+		s.casts = false // withdrawals would empty the queue
 	}
 	return s
 }
@@ -471,6 +472,7 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 			for _, f := range c.history {
 				seen[f.Reason.Cause.String()]++
 				seen[f.Reason.Name]++
+				seen[f.Reason.Detail]++
 				if h := &s.all[f.ID].header; len(f.Events) > 0 && len(h.Amounts) == 1 && h.Amounts[0].Setter != c.config.Chain &&
 					h.Decider != c.config.Chain {
 					seen["unknown amount added"]++
@@ -488,7 +490,7 @@ func TestSchedulesReachEveryCauseAndLimit(t *testing.T) {
 	}
 	want := []string{"rollback", "copy", "group", app.ErrOverflow.Code, app.ErrInsufficient.Code, app.ErrMessages.Code}
 	want = append(want, "counted conflict", "unknown amount added", app.ErrOutOfBounds.Code, app.ErrUnknownAmount.Code,
-		app.ErrAmounts.Code)
+		app.ErrAmounts.Code, wire.Withdrawn.Detail)
 	for cause := range wire.NoHold + 1 {
 		want = append(want, cause.String())
 	}

@@ -15,7 +15,7 @@ type Cause uint8
 const (
 	Committed Cause = iota
 	Failed          // the application refused a call
-	TimedOut        // a verdict was still missing at the deadline
+	TimedOut        // a verdict was still missing at the deadline, or overdue while other calls waited
 	Lagging         // one of its chains was flagged as lagging in the slot that ordered it
 	Conflict        // a call waited too long for a held key
 	Busy            // a limit on open or waiting work was reached

@@ -9,7 +9,9 @@ const [saved, logged, ran, final] = [0, 1, 2, 3];
 function stepsOf({ call, verdict, outcome }, data) {
   if (!call) return [];
   const steps = [{ slot: data.place.slot, rank: saved, look: "saved", label: "saved" }];
-  if (verdict) {
+  if (verdict && !verdict.ran_slot) {
+    steps.push({ slot: verdict.logged_slot, rank: logged, look: "no", label: "overdue" });
+  } else if (verdict) {
     const yes = verdict.reason.cause === "committed";
     steps.push(
       { slot: verdict.ran_slot, rank: ran, look: yes ? "ran" : "saved", label: yes ? "ran, provisional" : "ran" },
