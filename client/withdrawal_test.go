@@ -12,7 +12,7 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const withdrawalsPath = "../clients/withdrawals.json"
+const withdrawalsPath = "../clients/withdrawal-vectors.json"
 
 // This uses only what release 0.5.0 has, so it runs there too, beside a copy of the vectors.
 func TestALyingChainProvesOnlyTheEndingThatTheLogGaveARace(t *testing.T) {

@@ -1,4 +1,4 @@
-// The Go tests make clients/withdrawals.json. This uses only what release 0.5.0 has, so it runs there too.
+// The Go tests make clients/withdrawal-vectors.json. This uses only what release 0.5.0 has, so it runs there too.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -13,7 +13,7 @@ import { Verifier } from "../src/proof/judge.js";
 import { verifyPage } from "../src/proof/page.js";
 import { verifySections } from "../src/proof/saved.js";
 
-const vectors = parseJson(readFileSync(new URL("../../../withdrawals.json", import.meta.url), "utf8")) as {
+const vectors = parseJson(readFileSync(new URL("../../../withdrawal-vectors.json", import.meta.url), "utf8")) as {
   genesis: unknown;
   submission: string;
   section: string;
