@@ -125,6 +125,7 @@ func turnTakenBy(chain wire.ChainID) wire.Reason {
 // resolve ends a bundle on this chain.
 func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 	c.legs.remove(it)
+	c.inTheWay.remove(it)
 	if it.refused() {
 		c.refusedLegs--
 	}

@@ -44,6 +44,7 @@ type Chain struct {
 	forecasts    map[app.Account]map[string]*forecasts // by sender and key
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
+	inTheWay     line // all legs that have a turn to withdraw, and some that had one
 	keys         keyTable
 	heldKeys     int
 	timers       line

@@ -58,6 +58,7 @@ func (c *Chain) comparable() comparableChain {
 			all.chain.unforecast[signer] = legs
 		}
 	}
+	all.chain.inTheWay = slices.DeleteFunc(slices.Clone(c.inTheWay), func(e lineEntry) bool { return c.turnToWithdraw(e.item) == 0 })
 	for _, it := range c.items {
 		copied := *it
 		copied.listed = it.listed && (it.forecasting != noForecast || !c.missedItsTurn(it))

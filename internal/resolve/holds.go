@@ -54,7 +54,9 @@ func (c *Chain) takeHolds(it *item) {
 		t := &it.effect.touches[i]
 		k := t.cell
 		k.mode = t.mode
-		k.holders.add(it)
+		if k.holders.add(it); len(k.waiters) > 0 {
+			c.noteInTheWay(it)
+		}
 		k.add(t, 1, it.shared)
 		c.tidy(k)
 	}

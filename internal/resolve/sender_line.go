@@ -192,6 +192,7 @@ func (c *Chain) waitBehind(it, earlier *item) {
 func (c *Chain) stayBehind(it, earlier *item) {
 	it.after = earlier.position
 	c.followers.add(it.after, it)
+	c.noteInTheWay(earlier)
 	c.limitWait(it, c.longestWait(it))
 }
 

@@ -86,6 +86,7 @@ func (c *Chain) index(it *item) {
 	}
 	if it.isLeg() {
 		c.open(it)
+		c.noteInTheWay(it)
 	}
 	c.indexForecast(it)
 	c.relist(it)

@@ -192,6 +192,7 @@ func (c *Chain) setTimer(it *item, due wire.Slot) {
 func (c *Chain) joinWaiters(it *item) {
 	k := c.keys.get(it.key)
 	k.waiters.add(it)
+	c.noteQueue(k, it)
 	c.countRival(it, 1)
 	if !it.isLeg() && k.mode != Count && !authority.IsKey(k.key) {
 		c.heldUp.add(it)

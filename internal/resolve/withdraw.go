@@ -17,7 +17,12 @@ const maxWithdrawalBytes = 1 << 20
 // keepHeader gives a new leg what a withdrawal needs, if its bundle has another leg that does not decide.
 func (c *Chain) keepHeader(it *item, h *wire.Header) {
 	if c.othersAwaited(it) && !it.refused() && !c.quirks().NoWithdrawals {
-		it.header = codec.Encode(h)
+		const fixedBytes, legBytes, messageBytes = 64, 34, 6 // enough for most, so that it takes one allocation
+		size := fixedBytes + legBytes*len(h.Legs)
+		for i := range h.Messages {
+			size += messageBytes + len(h.Messages[i].Data)
+		}
+		it.header = codec.Append(make([]byte, 0, size), h)
 	}
 }
 
@@ -58,16 +63,36 @@ func (c *Chain) turnToWithdraw(it *item) wire.Slot {
 	return 0
 }
 
-// legsDueBy returns the open legs whose first turn to withdraw is no later than a slot. Every call that waits for one has a timer.
-func (c *Chain) legsDueBy(slot wire.Slot) line {
-	if len(c.timers) == 0 {
-		return nil
+// noteInTheWay must follow whatever may give a leg a turn to withdraw. A slot then looks only at those legs.
+func (c *Chain) noteInTheWay(it *item) {
+	if it.header == nil {
+		return
 	}
+	if _, noted := c.inTheWay.find(0, it); !noted {
+		c.inTheWay.add(it)
+	}
+}
+
+// noteQueue follows an item's joining a key's waiters. The holders have been noted if it is not the only one.
+func (c *Chain) noteQueue(k *cell, it *item) {
+	if len(k.waiters) == 1 {
+		for _, e := range k.holders {
+			c.noteInTheWay(e.item)
+		}
+	} else if k.waiters.hasYounger(it) {
+		c.noteInTheWay(it)
+	} else {
+		c.noteInTheWay(k.waiters[len(k.waiters)-2].item)
+	}
+}
+
+// legsDueBy returns the noted legs whose first turn to withdraw is no later than a slot.
+func (c *Chain) legsDueBy(slot wire.Slot) line {
 	count := 0
-	for count < len(c.legs) && c.cfg.Params.TurnsToWithdraw(c.legs[count].item.place, 0, 0).Silent <= slot {
+	for count < len(c.inTheWay) && c.cfg.Params.TurnsToWithdraw(c.inTheWay[count].item.place, 0, 0).Silent <= slot {
 		count++
 	}
-	return c.legs[:count]
+	return c.inTheWay[:count]
 }
 
 // nextWithdrawal returns the next slot with a withdrawal, if that is before the chain's next timer, and otherwise that timer.
@@ -83,9 +108,12 @@ func (c *Chain) nextWithdrawal(timer wire.Slot) wire.Slot {
 // withdraw ends a slot. What its report has no room for is left for the next.
 func (c *Chain) withdraw() {
 	bytes := 0
-	for _, e := range c.legsDueBy(c.slot) {
-		it := e.item
-		if turn := c.turnToWithdraw(it); turn == 0 || turn > c.slot {
+	for _, e := range slices.Clone(c.legsDueBy(c.slot)) {
+		it, turn := e.item, c.turnToWithdraw(e.item)
+		if turn == 0 {
+			c.inTheWay.remove(it)
+		}
+		if turn == 0 || turn > c.slot {
 			continue
 		}
 		if bytes += len(it.header); bytes > maxWithdrawalBytes || len(c.withdrawals) == wire.MaxWithdrawals {
@@ -101,6 +129,7 @@ func (c *Chain) forgetWithdrawals() {
 	for _, e := range c.legs {
 		if it := e.item; it.withdrawn > c.confirmed {
 			it.withdrawn = 0
+			c.noteInTheWay(it)
 			c.markDirty(it)
 		}
 	}
