@@ -40,7 +40,7 @@ func TestVectorsOfWithdrawals(t *testing.T) {
 		for slot := wire.Slot(151); slot <= 400; slot++ {
 			body, slice := wire.Body{Reports: blocks[slot]}, wire.Slice{Prev: shown[0].Header.Slot}
 			if len(body.Reports) > 0 {
-				casting := wire.Casting{Params: v.n.Params, Slot: slot, Chains: 3, LastReport: func(wire.ChainID) wire.Slot { return 0 }}
+				casting := wire.Casting{Params: v.n.Params, Slot: slot, Chains: 3, LastReport: neverReported}
 				_, cut := body.Cut(3, func(wire.ChainID) wire.Slot { return slice.Prev }, casting.For(body.Reports)...)
 				require.NoError(t, codec.Decode(cut[1], &slice)) // after the overview's
 			} else if slot < 400 {
@@ -64,3 +64,5 @@ func TestVectorsOfWithdrawals(t *testing.T) {
 		},
 	})
 }
+
+func neverReported(wire.ChainID) (of, in wire.Slot) { return 0, 0 }

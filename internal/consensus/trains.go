@@ -216,6 +216,7 @@ func (p *pacemaker) follow(c, parent *candidate, proposal *wire.Proposal) (last 
 		Ahead: known(c.train.Ahead), More: c.train.More && c.place+1 < maxTrain,
 	}
 	c.ends, last = p.trains.bundles.Observe(parent.state, c.block)
+	p.trains.bundles.Expect(c.state, c.train.Voting)
 	p.crowding.hear(&proposal.Evidence)
 	if t, batches := &p.trains, c.block.Body.Batches; len(batches) > 0 {
 		t.supply, t.supplied = [...]wire.MemberSet{{}, t.supply[0], t.supply[1]}, p.cfg.Now()

@@ -20,12 +20,13 @@ type bundle struct {
 	group *group
 }
 
-// group is the bundles whose first verdict followed a slot.
+// group is the bundles whose first verdict followed a slot, and those of that slot which may have none yet.
 type group struct {
-	slot wire.Slot
-	time wire.Time
-	ids  []wire.ID
-	open int
+	slot   wire.Slot
+	time   wire.Time
+	ids    []wire.ID
+	open   int
+	voting []wire.ChainID // are said to have legs in the slot
 }
 
 // Observe takes a block that is likely to become final, and may take it again. It returns in order the chains of the
@@ -74,14 +75,32 @@ func (b *Bundles) count(parent *State, chain wire.ChainID, v *wire.Verdict) {
 	}
 }
 
-func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
-	if len(b.groups) == 0 || b.groups[len(b.groups)-1].slot < parent.Slot {
-		b.groups = append(b.groups, &group{slot: parent.Slot, time: parent.Time})
+// Expect takes the chains that are said to owe verdicts on a slot. A bundle whose only other leg decides has no verdict
+// while such a chain is late, and its turn to withdraw must not come early either.
+func (b *Bundles) Expect(s *State, voting []wire.ChainID) {
+	if len(voting) > 0 {
+		g := b.groupOf(s)
+		g.voting = wire.WithChains(g.voting, voting...)
 	}
+}
+
+// groupOf returns a slot's group, or a later one.
+func (b *Bundles) groupOf(s *State) *group {
+	if len(b.groups) == 0 || b.groups[len(b.groups)-1].slot < s.Slot {
+		b.groups = append(b.groups, &group{slot: s.Slot, time: s.Time})
+	}
+	return b.groups[len(b.groups)-1]
+}
+
+func (g *group) waits(s *State) bool {
+	return g.open > 0 || slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
+}
+
+func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
 	if b.byID == nil {
 		b.byID = map[wire.ID]*bundle{}
 	}
-	g := b.groups[len(b.groups)-1]
+	g := b.groupOf(parent)
 	opened := &bundle{lacks: 1<<len(v.Chains) - 1, group: g}
 	if g.ids, b.byID[v.ID] = append(g.ids, v.ID), opened; opened.lacks != 0 {
 		g.open++
@@ -91,7 +110,7 @@ func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
 
 // Gap is the time that should pass between a slot and the next. It is at least the LeastGap.
 //
-// A call's patience and a bundle's deadline count slots, and a train has several. So once a bundle has been open for a
+// A call's patience, a bundle's deadline and its turns to withdraw count slots, and a train has several. So once a bundle has been open for a
 // third of the patience, slots slow down until each since its start has had a whole interval. They have caught up by the
 // time that the first call which waits for the bundle runs out of patience.
 func (b *Bundles) Gap(s *State) time.Duration {
@@ -102,7 +121,7 @@ func (b *Bundles) Gap(s *State) time.Duration {
 			break
 		}
 		age := s.Slot + 1 - g.slot
-		if g.open == 0 || age > params.Deadline {
+		if age > params.Deadline || !g.waits(s) {
 			continue
 		}
 		owed := time.Duration(age) * interval

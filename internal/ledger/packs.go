@@ -64,7 +64,7 @@ func (s *State) codePacks(c *codec.Coder) {
 		codec.Uint(c, &p.Through)
 		codec.Uint(c, &p.At)
 	})
-	if len(s.packs) == 0 {
-		c.Fail("the state has no pack")
+	if len(s.packs) == 0 && s.topics.version() < stateVersion {
+		c.Fail("the state has a needless version")
 	}
 }

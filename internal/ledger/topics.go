@@ -13,6 +13,7 @@ import (
 type topic struct {
 	lastSlice  wire.Slot
 	lastReport wire.Slot
+	heard      wire.Slot // the slot that admitted that report, from version 6 of the rules on
 	// unreported lists the slots with work that no admitted report covers, ascending. Of those older than
 	// ReportAge it keeps one, since any report that can still be admitted covers them all.
 	unreported  []wire.Slot
@@ -104,7 +105,7 @@ func (ts *topics) anyOwing(holds func(*topic) bool) bool {
 // version is the lowest that a state with these topics is written in, so the bases of earlier rules keep their digests.
 func (ts *topics) version() uint8 {
 	for id := range ts.count {
-		if ts.at(wire.ChainID(id)).withdrawals != (verdictCredit{}) {
+		if t := ts.at(wire.ChainID(id)); t.heard != 0 || t.withdrawals != (verdictCredit{}) {
 			return stateVersion
 		}
 	}
@@ -126,6 +127,7 @@ func (ts *topics) code(c *codec.Coder, version uint8) {
 		}
 		if version > 2 {
 			t.withdrawals.Code(c)
+			codec.Uint(c, &t.heard)
 		}
 	})
 	if c.Decoding() {

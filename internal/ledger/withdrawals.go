@@ -37,5 +37,6 @@ func (d *Draft) cast() []wire.Report {
 	if !d.withdraws {
 		return nil
 	}
-	return wire.Casting{Params: d.n.Params, Slot: d.next.Slot, Chains: d.n.ChainCount(), LastReport: d.next.LastReport}.For(d.body.Reports)
+	lastReport := func(id wire.ChainID) (of, in wire.Slot) { return d.next.LastReport(id), d.next.topics.at(id).heard }
+	return wire.Casting{Params: d.n.Params, Slot: d.next.Slot, Chains: d.n.ChainCount(), LastReport: lastReport}.For(d.body.Reports)
 }

@@ -101,3 +101,46 @@ func TestWithdrawalsHaveACreditOfTheirOwn(t *testing.T) {
 	}
 	require.False(t, admitted(header), "it has lapsed")
 }
+
+func defaultParams(g *wire.Genesis) { g.Params = wire.DefaultParams() }
+
+func TestAChainThatIsBehindButReportsIsNotSilent(t *testing.T) {
+	const slot = 30
+	for name, lastHeard := range map[string]wire.Slot{"it goes on": slot + 10, "it has stopped": slot + 4} {
+		t.Run(name, func(t *testing.T) {
+			l, place := pooltest.New(t, defaultParams), wire.Place{Slot: slot}
+			for l.State.Slot < l.Network.Params.TurnsToWithdraw(place, 2, 0).Silent {
+				if l.State.Slot+1 == lastHeard {
+					l.Report(wire.Report{Chain: 2, Slot: slot - 1})
+				}
+				l.Submit(l.Certificate(wire.Lane{Nonce: uint64(l.State.Slot % 2)}, uint64(l.State.Slot/2), ledger.LeastLegBytes, 1))
+				l.Next()
+			}
+			require.EqualValues(t, slot-1, l.State.LastReport(2))
+			l.Report(wire.Report{Chain: 1, Slot: l.State.Slot, Withdrawals: []wire.Withdrawal{{Place: place, Header: headerOf(0, 1, 2)}}})
+			e := l.Next()
+			require.Len(t, e.Block.Body.Reports, 1)
+			require.Equal(t, name == "it has stopped", len(castIn(t, e, 1)) > 0)
+		})
+	}
+}
+
+func TestATurnToWithdrawComesNoSoonerInQuickSlots(t *testing.T) {
+	l := pooltest.New(t, defaultParams)
+	l.Submit(l.Certificate(wire.Lane{}, 0, ledger.LeastLegBytes, 1))
+	l.Next()
+	var bundles ledger.Bundles
+	bundles.Expect(l.State, []wire.ChainID{1})
+	params, s := l.Network.Params, l.State
+	turn := params.TurnsToWithdraw(wire.Place{Slot: s.Slot}, 2, 2).Silent
+	for s.Slot <= turn {
+		_, s = ledger.NewDraft(s, s.View+1, s.Time.Add(bundles.Gap(s))).Seal(nil, wire.InTurn)
+	}
+	require.Greater(t, s.Time.Std().Sub(l.State.Time.Std()), 15*params.SlotInterval(), "though the bundle has no verdict at all")
+
+	l.Report(wire.Report{Chain: 1, Slot: l.State.Slot})
+	for l.State.Slot < turn {
+		l.Next()
+	}
+	require.Equal(t, params.LeastGap(), bundles.Gap(l.State), "a chain that has reported slows nothing")
+}

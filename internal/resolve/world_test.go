@@ -212,6 +212,7 @@ type world struct {
 	chains     [chainCount + 1]*chain
 	pool       []wire.Report
 	lastReport [chainCount + 1]wire.Slot
+	heard      [chainCount + 1]wire.Slot // when that was admitted
 	unreported [chainCount + 1][]wire.Slot
 	made       int
 	verdicts   [chainCount + 1][]wire.Verdict // in the log
@@ -256,7 +257,7 @@ func (w *world) admit(arrived []wire.Report) (taken []wire.Report) {
 		switch last := w.lastReport[r.Chain]; {
 		case w.slot-r.Slot > w.params.ReportAge:
 		case r.Slot > last && (r.Prev == last || w.unchained):
-			w.lastReport[r.Chain] = r.Slot
+			w.lastReport[r.Chain], w.heard[r.Chain] = r.Slot, w.slot
 			w.unreported[r.Chain] = slices.DeleteFunc(w.unreported[r.Chain], func(s wire.Slot) bool {
 				return s <= r.Slot
 			})
@@ -300,7 +301,7 @@ func (w *world) step(arrived []wire.Report, deliveries []delivery) (made []wire.
 	}
 	reports := w.admit(arrived)
 	if w.casts {
-		lastReport := func(id wire.ChainID) wire.Slot { return w.lastReport[id] }
+		lastReport := func(id wire.ChainID) (of, in wire.Slot) { return w.lastReport[id], w.heard[id] }
 		reports = append(reports, wire.Casting{Params: w.params, Slot: w.slot, Chains: chainCount, LastReport: lastReport}.For(reports)...)
 	}
 	var lagging []wire.ChainID

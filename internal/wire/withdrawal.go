@@ -29,8 +29,8 @@ var Withdrawn = Reason{Cause: TimedOut, Detail: "its verdict was overdue while o
 
 // WithdrawalTurns says when a bundle's missing verdicts become overdue: in any slot after these.
 type WithdrawalTurns struct {
-	// Silent is for a chain that has not reported on the bundle's slot. One that runs has made a heartbeat by then,
-	// and the calls that wait still have some patience left.
+	// Silent is for a chain that has not reported on the bundle's slot, nor on any other for a heartbeat. One that is only
+	// busy goes on reporting. The calls that wait still have some patience left.
 	Silent Slot
 	// Stalled is for any chain, since a leg's wait has ended by then, and its report has had the time to land. It is zero
 	// if the bundle's only other leg decides, because such a leg may wait longer.
@@ -54,10 +54,11 @@ func (p Params) TurnsToWithdraw(place Place, legs int, decider ChainID) Withdraw
 
 // Casting is what the answer to a block's withdrawals depends on.
 type Casting struct {
-	Params     Params
-	Slot       Slot
-	Chains     int                // how many the registry has
-	LastReport func(ChainID) Slot // with the block's own reports
+	Params Params
+	Slot   Slot
+	Chains int // how many the registry has
+	// LastReport gives the slot that a chain's newest report is of, and the one that admitted it. The block's own count.
+	LastReport func(ChainID) (of, in Slot)
 }
 
 // For returns the noes for the withdrawals in a block's reports, as reports by ascending chain. Slices show them after the block's
@@ -97,7 +98,9 @@ func (c Casting) overdue(chain ChainID, place Place, h *Header) bool {
 		return false
 	}
 	turns := c.Params.TurnsToWithdraw(place, len(h.Legs), h.Decider)
-	return (c.Slot > turns.Silent && c.LastReport(chain) < place.Slot) || (turns.Stalled != 0 && c.Slot > turns.Stalled)
+	of, in := c.LastReport(chain)
+	silent := of < place.Slot && c.Slot > in+c.Params.Heartbeat
+	return (c.Slot > turns.Silent && silent) || (turns.Stalled != 0 && c.Slot > turns.Stalled)
 }
 
 // Cast reports whether the ledger made this report of a slice, for withdrawals. It then has only noes, and says nothing of

@@ -146,7 +146,7 @@ func castByTheLedger() func(act, wire.ChainID) []wire.ChainID {
 	header := func(decider wire.ChainID) *wire.Header {
 		return &wire.Header{Legs: []wire.LegRef{{Chain: 1}, {Chain: 2}, {Chain: 3}}, Decider: decider}
 	}
-	ledger := wire.Casting{Params: wire.DefaultParams(), Slot: 100, Chains: modelChains, LastReport: func(wire.ChainID) wire.Slot { return 0 }}
+	ledger := wire.Casting{Params: wire.DefaultParams(), Slot: 100, Chains: modelChains, LastReport: neverReported}
 	var voters [modelChains + 1][modelChains + 1][modelChains + 1][]wire.ChainID
 	for chain := range wire.ChainID(modelChains + 1) {
 		for claim := range wire.ChainID(modelChains + 1) {
@@ -193,3 +193,5 @@ func TestTheModelFindsTheFlawOfEachOtherForm(t *testing.T) {
 func othersThanClaimed(w act, _ wire.ChainID) []wire.ChainID {
 	return slices.DeleteFunc([]wire.ChainID{1, 2, 3}, func(id wire.ChainID) bool { return id == w.chain || id == w.decider })
 }
+
+func neverReported(wire.ChainID) (of, in wire.Slot) { return 0, 0 }

@@ -6,7 +6,6 @@ which then replaces the copy here. The copies name files that only their range h
 | design | range | state |
 |---|---|---|
 | [Trains](trains.md) | `47983d7b..27d6cfaf` | Halves a light load's p99, and gains nothing at the peak. Four fault tests fail, and one double vote is untraced |
-| [Withdrawals](withdrawals.md) | `6e0014d5..07cf2b02` | No bystander of a dead chain aborts. Its cost to a busy chain is not measured, and the full checks have not run |
 
 Nobody but its author has reviewed any of them. Before one is taken in, review the existing tests that it changes.
 
@@ -15,5 +14,3 @@ Nobody but its author has reviewed any of them. Before one is taken in, review t
 - These tests are more lenient: `TestReadsOfABusyChain…`, the excuse of a wiped node in `schedule_test.go`, `spoilers_test.go`, `ledger/pace_test.go`, `tickets_test.go`, and the gateway's tests of submissions.
 - These are staged differently: `old_quorum_test.go`, `recovery_test.go`, `fastclock_test.go`, `leaders_test.go`, `lost_test.go`, `holds_test.go` and `TestLookupFetchAndRoots`.
 - A batch that was proposed on a hint lists no signers in any block. The intended design lists them in a later one, so that is still to build or to argue.
-
-**Withdrawals.** Two expected failures become plain tests, and one of them loses its control without a fault. The schedules that aim at `LegsPerKey` withdraw nothing.

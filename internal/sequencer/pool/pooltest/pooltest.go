@@ -2,6 +2,7 @@
 package pooltest
 
 import (
+	"slices"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
@@ -20,9 +21,9 @@ type Log struct {
 	State   *ledger.State
 }
 
-// New returns an empty log of a small network with short deadlines.
+// New returns an empty log of a small network with short deadlines, unless an edit changes them.
 func New(t require.TestingT, edits ...func(*wire.Genesis)) *Log {
-	edits = append(edits, func(g *wire.Genesis) {
+	edits = slices.Insert(edits, 0, func(g *wire.Genesis) {
 		g.Params.ReportAge, g.Params.Heartbeat, g.Params.Deadline, g.Params.BatchLife = 4, 2, 10, 6
 	})
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 1, Gateways: 2, Chains: 3, Executors: 3}, edits...)
