@@ -55,7 +55,7 @@ The turns now include the margin that the rules already left a report. The check
 
 **Another:** each slot first looked at all overdue legs. `BenchmarkSlot/one_call_with_a_backlog` went from about 15 µs to 490 to 770. With an index of the legs that calls wait for, it is back at 14 to 18.
 
-**The price.** A chain that is 16 slots late now loses those bundles for which others wait, though it might have come back in time. A leg keeps its header, in one allocation of about 150 bytes.
+**The price.** A chain that is silent for 16 slots now loses those bundles for which others wait, though it might have come back in time. A leg keeps its header, in one allocation of about 150 bytes.
 In `BenchmarkSlot` on a busy machine that took between 8% less and 16% more time, which says little.
 
 ## Measured
@@ -70,27 +70,25 @@ These runs had four cores of an overloaded machine, which the workload nearly fi
 
 In the run with 3,050 the generator itself was up to 0.7 s late, and sent less. The index came after all these runs.
 
-## State of the work
+With trains, on 12 idle cores and cut to 22 s, no unrelated bundle aborted in three runs. The worst 5 s were 92, 136 and 124 ms, and the slowest single bystander took 640.
 
-**Built:** the format, the ledger's casting and credit, the chains' withdrawals, stories under each version, the lying chain's withdrawals in the simulator, and two planted bugs, which it catches.
-Before the index, 600 plain seeds passed, and 100 each of intrigues, checkpoints, disasters and shared liars. After it, 120 plain seeds did.
+A client of release 0.5.0 then raced the withdrawal on real processes: 60 changes of keys on three chains, each with a later call behind it, while one chain was paused for 220 to 452 ms, and once for 9 s.
+It verified 14 commits and 46 aborts. A second such client's lookups and final reads of all three chains agreed with every one. The call behind took about 290 ms, however long the pause.
 
-**What fails, or is not known:**
+## Fitting it to trains
 
-- The worst 5 s of 400 ms has not been shown. No run had a quiet machine.
-- In three runs, single bystanders took 1.2 to 2.4 s about 2 s into the second outage, mostly in `client_and_transit`. That was not traced. An early abort makes a gateway suspect the bundle sooner (`pending/inquest.go`), so look there first.
+Trains let slots come 4 ms apart, and the turns count slots. Leaders already repay that time once a bundle has been open for six slots, but they knew of a bundle only from its first verdict.
+One whose only other leg decides has none while its voter is late, so its turn came after about 80 ms, which a hiccup can take. Leaders now also go by the chains that a batch names as voting (`Bundles.Expect`).
+
+A busy chain can be 16 slots behind, and it lost bundles like a dead one. The ledger now remembers when it last admitted a report of each chain, and the first turn spares one that it has heard within a heartbeat.
+A rule in time was the other choice. But a chain's timers count slots, so it would have had to guess when to withdraw, and to repeat itself.
+
+## What it does not cure
+
 - A bundle whose deciding chain is dead still holds its keys until the deadline. No safe form was found for that.
-- Floods of claims without funds still abort others. Each lasts one round and lacks only its deciding leg, so it is never overdue. Their three expected failures remain in `rivals_test.go` and `wait_test.go`.
+- Floods of claims without funds still abort others. Each lasts one round and lacks only its deciding leg, whose yes must stand, so no withdrawal can count. Their three expected failures remain in `rivals_test.go` and `wait_test.go`.
+  One such claim beside a silent chain is cured.
 - No special case was deleted. By argument, each still has a cause that withdrawals do not reach: the ranking in `rivalsOf` and `wakeAfter` is for floods, the patience on a contended chain's counters is for a dead deciding chain,
   and `OverdueLegs` is for bundles that nobody waits for.
-
-**Next steps:**
-
-1. Run all of CI. Of the gateway's tests only 75 have run, and the executors', sequencers' and client's only with `-short`. Those on real processes, the EVM module's and the explorer's in a browser have not.
-   A test that keeps a key held by cutting a chain off may now see it come free. It should let the dead chain decide.
-2. Measure the workload on a quiet machine. A bystander's wait is at most about 18 slots, or 290 ms, plus its own round. If that misses 400 ms, the first turn can go down to a heartbeat.
-3. Measure what the price above is in `rush-on-one-market`, `hot-chain-lags`, `short-pauses` and `light`. Under a light load the first 14 slots of the 16 can pass in far less than their interval.
-4. Whatever follows open bundles from blocks, as `ledger.Decisions` does, sees no cast noes. That only keeps slots at their full interval for longer. Any new reader of a slice's own reports must use `Report.MadeBy`.
-5. Stories cast only if they set `casts`, since many make a long hold from a silent chain. Random schedules do cast. `apptest` never does.
-6. If chains get versions of their own, a chain may keep headers only for entries that the log ordered under version 6, since only those earn the credit.
-7. Add a counter of withdrawals to the executors' metrics, this entry to the journal's index, and the change to the changelog and the known issues.
+- Leaders follow open bundles from blocks, which show no cast noes. That only keeps slots at their full interval for longer.
+- If chains get versions of their own, a chain may keep headers only for entries that the log ordered under version 6, since only those earn the credit.

@@ -155,6 +155,7 @@ type Stats struct {
 	Compared            uint64 // calls, claims and forecasts looked at to keep a sender's order, besides its line
 	Rollbacks           uint64
 	Conflicts           uint64             // calls that waited too long for a key
+	Withdrawals         uint64             // from bundles that kept calls waiting
 	StateFull, TooHeavy uint64             // calls refused for what they write
 	SharedLegs          uint64             // that joined the holders of a key
 	Refusals            [LimitCount]uint64 // by Limit

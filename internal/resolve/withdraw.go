@@ -121,6 +121,7 @@ func (c *Chain) withdraw() {
 		}
 		c.withdrawals, it.withdrawn = append(c.withdrawals, wire.Withdrawal{Place: it.place, Header: it.header}), c.slot
 		c.markDirty(it)
+		c.counts.Withdrawals++
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 type metrics struct {
 	slot, openLegs, waitingCalls, provisionalCalls, backlogBytes, keys, ids prometheus.Gauge
-	outcomes, runs, rollbacks, conflicts, panics                            prometheus.Counter
+	outcomes, runs, rollbacks, conflicts, withdrawals, panics               prometheus.Counter
 	lapsedErrands                                                           prometheus.Counter
 	asideSeconds                                                            prometheus.Counter
 	refusals                                                                *prometheus.CounterVec
@@ -49,6 +49,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		outcomes:         family.Counter("outcomes", "Submissions that became final."),
 		runs:             family.Counter("runs", "Runs of calls, repeats included."),
 		rollbacks:        family.Counter("rollbacks", "Missed reports, after which unconfirmed work ran again."),
+		withdrawals:      family.Counter("withdrawals", "Times that the chain asked the log to end a bundle that kept calls waiting."),
 		conflicts:        family.Counter("conflicts", "Calls that failed since they waited too long for a key."),
 		panics:           family.Counter("panics", "Slots in which the application panicked."),
 		lapsedErrands:    family.Counter("lapsed_errands", "Errands of the chain that reached their end without a commit."),
@@ -97,6 +98,7 @@ func (m *metrics) observe(r *replica.Replica, slot wire.Slot) {
 	m.observeGuesses(r.Speculator.Stats())
 	m.runs.Add(float64(s.Runs - m.counted.Runs))
 	m.rollbacks.Add(float64(s.Rollbacks - m.counted.Rollbacks))
+	m.withdrawals.Add(float64(s.Withdrawals - m.counted.Withdrawals))
 	m.conflicts.Add(float64(s.Conflicts - m.counted.Conflicts))
 	for limit, count := range s.Refusals {
 		m.refused(resolve.Limit(limit).String(), count-m.counted.Refusals[limit])
