@@ -3,6 +3,7 @@ package pooltest
 
 import (
 	"slices"
+
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/codec"
