@@ -239,15 +239,15 @@ const (
 	QueryAssetReference = "asset_reference" // Reference
 )
 
-func declareAssets(a *app.Application) {
+func (e Extension) declareAssets(a *app.Application) {
 	a.ReserveMessages(isAssetMessage)
 	app.Call(a, CallAssetCreate, "Makes a new asset, whose home is this chain. Only the genesis' first account and its issuers may.", create)
-	declareAction[Mint](a, CallAssetMint, "Makes more of an asset. Only its issuer may, on its home chain.")
-	declareAction[Burn](a, CallAssetBurn, "Destroys some of the issuer's own holding, or of a frozen one.")
-	declareAction[Freeze](a, CallAssetFreeze, "Keeps an account from spending an asset, or lifts that. Only the issuer may.")
-	declareAction[AssetPayment](a, CallAssetTransfer, "Pays an account on this chain in an asset.")
-	declareAction[AssetFlow](a, CallAssetSend, "Sends an asset to other legs of the bundle.")
-	declareAction[AssetFlow](a, CallAssetReceive, "Receives an asset from other legs of the bundle.")
+	declareAction[Mint](a, e, CallAssetMint, "Makes more of an asset. Only its issuer may, on its home chain.")
+	declareAction[Burn](a, e, CallAssetBurn, "Destroys some of the issuer's own holding, or of a frozen one.")
+	declareAction[Freeze](a, e, CallAssetFreeze, "Keeps an account from spending an asset, or lifts that. Only the issuer may.")
+	declareAction[AssetPayment](a, e, CallAssetTransfer, "Pays an account on this chain in an asset.")
+	declareAction[AssetFlow](a, e, CallAssetSend, "Sends an asset to other legs of the bundle.")
+	declareAction[AssetFlow](a, e, CallAssetReceive, "Receives an asset from other legs of the bundle.")
 	app.Query(a, QueryAssetBalance, "Returns what an account has of an asset.", assetBalance)
 	app.Query(a, QueryAssetSupply, "Returns an asset's issuer, and how much of it there is.", supplyOf)
 	app.Query(a, QueryAssetReference, "Returns the mint and the burn that have used a reference.", lookUpReference)
@@ -256,6 +256,13 @@ func declareAssets(a *app.Application) {
 func (p AssetPayment) run(ctx *app.Context) error { return p.Asset.Pay(ctx, p.To, p.Amount) }
 
 // declareAction declares a call without a result.
-func declareAction[A interface{ run(*app.Context) error }](a *app.Application, name, doc string) {
-	app.Call(a, name, doc, func(ctx *app.Context, args A) (app.None, error) { return app.None{}, args.run(ctx) })
+func declareAction[A interface{ run(*app.Context) error }](a *app.Application, e Extension, name, doc string) {
+	app.Call(a, name, doc, func(ctx *app.Context, args A) (app.None, error) {
+		if e.AllowAssets != nil {
+			if err := e.AllowAssets(ctx, name); err != nil {
+				return app.None{}, err
+			}
+		}
+		return app.None{}, args.run(ctx)
+	})
 }

@@ -327,6 +327,8 @@ type Extension struct {
 	AuditPlace func(view *app.View, place uint64, into *Tally)
 	// AuditAccount counts what an account holds besides its balance.
 	AuditAccount func(view *app.View, account app.Account, into *Tally)
+	// AllowAssets comes before each of the bank's calls that moves, mints, burns or freezes an asset, and can refuse it.
+	AllowAssets func(ctx *app.Context, call string) error
 }
 
 // New starts an application that has a bank.
@@ -346,7 +348,7 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	app.Query(a, QueryReturnable, "Returns how much another chain can send to this one.", returnable)
 	app.Query(a, QueryAudit, "Adds up one page of the value on this chain.", extension.audit)
 	app.Query(a, QueryAuditAccounts, "Adds up what some accounts hold.", extension.auditAccounts)
-	a.ReplayWithout(3, declareAssets)
+	a.ReplayWithout(3, extension.declareAssets)
 	describeEvents(a)
 	return a
 }

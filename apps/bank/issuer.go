@@ -175,12 +175,34 @@ func (m Mint) run(ctx *app.Context) error {
 	if err := reference.use(ctx, mints, Receipt{m.To, m.Amount}); err != nil {
 		return err
 	}
+	return m.mint(ctx, func() { ctx.CountSpendingOf(string(m.Asset), amount) })
+}
+
+func (m Mint) mint(ctx *app.Context, count func()) error {
 	if unminted.Take(ctx, m.Asset, m.Amount) != nil {
 		return ErrSupplyLimit.Withf("an asset's supply is at most %d", uint64(MaxSupply))
 	}
-	ctx.CountSpendingOf(string(m.Asset), amount)
+	count()
 	ctx.Emit(EventAssetMint, m)
-	return m.Asset.credit(ctx, m.To, amount)
+	return m.Asset.credit(ctx, m.To, app.Fixed(m.Amount))
+}
+
+// Issue mints on the asset's home, with an EventAssetMint. It is for a program that is itself the issuer, and checks no signer.
+func (a Asset) Issue(ctx *app.Context, to app.Account, amount uint64) error {
+	if err := CheckRecipient(to); err != nil {
+		return err
+	}
+	return Mint{Asset: a, To: to, Amount: amount}.mint(ctx, func() {})
+}
+
+// Redeem burns some of the signer's holding, with an EventAssetBurn. It uses only counters. The caller must have checked that this
+// chain is the asset's home.
+func (a Asset) Redeem(ctx *app.Context, amount uint64) error {
+	if err := a.spend(ctx, ctx.Signer(), app.Fixed(amount)); err != nil {
+		return err
+	}
+	ctx.Emit(EventAssetBurn, Burn{Asset: a, Amount: amount, From: ctx.Signer(), Chain: ctx.Chain()})
+	return errors.Join(present.Take(ctx, a, amount), unminted.Add(ctx, a, amount))
 }
 
 // Burn is the arguments of CallAssetBurn, and the data of its event. With Chain it is a bundle: a leg on the home and one on that
