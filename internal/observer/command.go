@@ -62,7 +62,7 @@ type place struct {
 	program                    Program
 	dir, genesis, folder, data string
 	gateways                   []string
-	json, verbose              bool
+	json, verbose, onlyLog     bool
 	log                        *slog.Logger
 }
 
@@ -104,7 +104,7 @@ func (p *place) connect(ctx context.Context, cmd *cobra.Command, chains ...strin
 			layout.Learn(n, saved)
 		}
 	}
-	options := uplink.Options{Log: p.log}
+	options := uplink.Options{Log: p.log, OnlyLog: p.onlyLog}
 	for _, text := range p.gateways {
 		url, err := keyed.BaseURL(text)
 		if options.URLs = append(options.URLs, url); err != nil {
@@ -218,6 +218,7 @@ func observeCommand(program Program) *cobra.Command {
 	flags.StringVar(&s.clientsFile, "clients", "", "a TOML file with TLS, keys and quotas under [clients], as in a gateway's settings")
 	flags.StringVar(&keptChanges, "keep-changes", "1GiB", "how much of the latest changes of state to keep for followers")
 	flags.IntVar(&s.keptStates, "keep-states", 6, "how many past states to keep for replays")
+	flags.BoolVar(&p.onlyLog, "only-log", false, "run every call since the genesis, and take no snapshot, checkpoint or history from executors")
 	flags.BoolVar(&supervised, "supervised", false, "exit when standard input closes")
 	return cmd
 }

@@ -55,6 +55,8 @@ type Options struct {
 	APIKey string
 	TLS    *tls.Config
 	Log    *slog.Logger
+	// OnlyLog keeps an observer from taking a state or history on the executors' word.
+	OnlyLog bool
 }
 
 // Gateways calls a network's gateways. It is safe for concurrent use.

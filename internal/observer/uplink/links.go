@@ -62,7 +62,7 @@ func (l *Links) SendLazy(m wire.Message, to ...wire.NodeID) { l.Send(m, to...) }
 
 // Send implements node.Env.
 func (l *Links) Send(m wire.Message, to ...wire.NodeID) {
-	if len(to) == 0 {
+	if len(to) == 0 || (l.chain.options.OnlyLog && restsOnExecutors(m)) {
 		return
 	}
 	switch m := m.(type) {
@@ -89,6 +89,15 @@ func (l *Links) Send(m wire.Message, to ...wire.NodeID) {
 			l.served(m)
 		}
 	}
+}
+
+// restsOnExecutors reports whether the answer to a question would stand in for running the chain's calls.
+func restsOnExecutors(question wire.Message) bool {
+	switch question.(type) {
+	case *wire.AskSnapshot, *wire.AskRecords, *wire.AskCheckpointPiece:
+		return true
+	}
+	return false
 }
 
 // inquire gives the core an answer from a node, unless the same question is open.
