@@ -147,7 +147,7 @@ lint_node() {
 	npm --prefix checker run lint
 	npm --prefix evm/viem run lint
 	npm --prefix evm/contracts run build
-	git diff --exit-code evm/contracts/compiled
+	git diff --exit-code evm/contracts/compiled evm/port/ethereum
 }
 
 short_tests() {

@@ -27,6 +27,11 @@ write('AssetToken.hex', AssetToken.evm.deployedBytecode.object)
 write('Bridge.hex', Bridge.evm.deployedBytecode.object)
 write('TestToken.hex', TestToken.evm.bytecode.object)
 
+// The port's contract is for Ethereum, and only the port's program embeds it.
+const { Port } = output.contracts['Port.sol']
+write('../../port/ethereum/Port.json', JSON.stringify(Port.abi))
+write('../../port/ethereum/Port.hex', Port.evm.bytecode.object)
+
 // viem has the code that creates Multicall3. Its first 32 bytes return the rest.
 const { multicall3Bytecode } = require(path.join(path.dirname(require.resolve('viem')), 'constants/contracts.js'))
 write('Multicall3.hex', multicall3Bytecode.slice('0x'.length + 2 * 32))

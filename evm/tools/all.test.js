@@ -4,9 +4,10 @@ import contracts from "./contracts.js";
 import frameworks from "./frameworks.js";
 import indexer from "./indexer.js";
 import libraries from "./libraries.js";
+import port from "./port.js";
 import schemas from "./schemas.js";
 
 describe("an EVM chain works with", { concurrency: 4, timeout: 600_000 }, () => {
   after(() => network.stop());
-  for (const addTests of [indexer, frameworks, contracts, libraries, schemas]) addTests();
+  for (const addTests of [port, indexer, frameworks, contracts, libraries, schemas]) addTests();
 });

@@ -68,6 +68,11 @@ func plain(cmd *cobra.Command, run func(in *Invocation, args []string) error) *c
 	return cmd
 }
 
+// Plain is for other programs' commands that need neither keys nor a local network.
+func Plain(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
+	return plain(cmd, run)
+}
+
 // Local is plain for a command that uses keys or a local network, with the flag --dir.
 func Local(cmd *cobra.Command, run func(in *Invocation, args []string) error) *cobra.Command {
 	dir := cmd.Flags().String("dir", "", "a local network's folder (default $"+envDir+", or the nearest "+LocalDir+")")

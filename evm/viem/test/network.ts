@@ -11,7 +11,7 @@ export const evmModule = fileURLToPath(new URL("../../..", import.meta.url));
 
 /** A local network of real processes. */
 export class Network {
-  private readonly folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-viem-"));
+  readonly folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-viem-"));
   private readonly env = { ...process.env, HARBORLINE_DIR: path.join(this.folder, "net") };
   private readonly running: ChildProcess[] = [];
   id = "";

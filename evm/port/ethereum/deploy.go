@@ -1,0 +1,56 @@
+package ethereum
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/ethclient"
+
+	"harborline.example/harborline/evm/port"
+)
+
+// Terms are a new contract's. Its times are in seconds.
+type Terms struct {
+	Network                common.Hash
+	Wardens                []port.Address
+	Threshold              uint64
+	Guardian, Governor     port.Address
+	Delay, Notice, Silence uint32
+}
+
+// Listing is a token. Its Cap is of a day and in units, of which each is Unit of the token's smallest amounts.
+type Listing struct {
+	Token  port.Address
+	Symbol string
+	Unit   *big.Int
+	Cap    uint64
+}
+
+// pauseDelays is after how many missed statements the port pauses.
+const pauseDelays = 6
+
+// Deploy creates a contract, and returns the setting of its port.
+func Deploy(ctx context.Context, node *ethclient.Client, key *ecdsa.PrivateKey, terms Terms, listings []Listing) (port.Setting, error) {
+	terms.Wardens = slices.SortedFunc(slices.Values(terms.Wardens), func(a, b port.Address) int { return bytes.Compare(a[:], b[:]) })
+	id, err := node.ChainID(ctx)
+	if err != nil {
+		return port.Setting{}, err
+	}
+	args, err := ABI.Pack("", terms, listings)
+	if err != nil {
+		return port.Setting{}, err
+	}
+	receipt, err := Transact(ctx, node, key, nil, append(common.FromHex(strings.TrimSpace(codeText)), args...))
+	if err != nil {
+		return port.Setting{}, err
+	}
+	return port.Setting{
+		EthereumID: id.Uint64(), Contract: port.Address(receipt.ContractAddress), FirstBlock: receipt.BlockNumber.Uint64(),
+		Wardens: terms.Wardens, Threshold: terms.Threshold, PauseSeconds: max(pauseDelays*terms.Delay, pauseDelays*3600),
+	}, nil
+}
