@@ -91,6 +91,8 @@ type program struct {
 	calls       map[string]binder
 	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
 	queries     map[string]binder
+	steady      map[string]steadyQuery
+	onGas       map[string]bool // the calls that are a GasCall
 	scheduled   map[string]binder
 	lapse       binder          // the scheduled call that ends an errand
 	runs        map[string]bool // the packages that declare its calls, its queries or its genesis
@@ -131,6 +133,8 @@ func New(name string, version uint32) *Application {
 		description: Description{Name: checkName(name), Version: version},
 		calls:       map[string]binder{},
 		queries:     map[string]binder{},
+		steady:      map[string]steadyQuery{},
+		onGas:       map[string]bool{},
 		scheduled:   map[string]binder{},
 		runs:        map[string]bool{},
 		absent:      map[string]wire.Rules{},
@@ -145,6 +149,7 @@ func New(name string, version uint32) *Application {
 	Query(a, TryQuery, "Runs a call with no effect.", a.try)
 	p.declareKeys(new(Description))
 	p.declareErrands()
+	p.declareAnswers()
 	return a
 }
 

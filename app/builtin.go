@@ -13,7 +13,7 @@ func lacksBuiltIn(q *quirk.Set, name string) bool {
 		return q.NoKeys
 	case authority.Inherit:
 		return q.NoBequests
-	case errand.Call:
+	case errand.Call, AnswerCall:
 		return q.NoErrands
 	}
 	return false

@@ -154,6 +154,7 @@ type Context struct {
 	key       Account
 	session   bool
 	trial     bool  // it is a dry run, which has no header
+	straddles bool  // as Invocation.Straddles
 	depth     uint8 // of the errand that is being carried, or 0
 	decider   ChainID
 	chains    []ChainID
@@ -263,6 +264,8 @@ func (c *Context) Send(to ChainID, data []byte) error {
 func (c *Context) SendReserved(to ChainID, data []byte) error {
 	if c.isWord(data) {
 		return c.fail(ErrMessages.Withf("the message to chain %d would pass for an errand's: give its first field another name", to))
+	} else if bytes.HasPrefix(data, []byte(answerMark)) && !quirk.Of(c).NoErrands {
+		return c.fail(ErrMessages.Withf("the message to chain %d would pass for a query's answer: give its first field another name", to))
 	}
 	return c.send(to, data)
 }

@@ -32,6 +32,8 @@ type Method struct {
 	Doc    string  `json:"doc"`
 	Args   *Schema `json:"args"`
 	Result *Schema `json:"result"`
+	// Steady marks a query that SteadyQuery has declared.
+	Steady bool `json:"steady,omitempty"`
 	// Receives and Sends are the messages of a call, as far as its author has listed them.
 	Receives []Announcement `json:"receives,omitempty"`
 	Sends    []Announcement `json:"sends,omitempty"`

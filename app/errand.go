@@ -81,12 +81,16 @@ func (c *Context) PlaceErrand(e Errand) error {
 	if err != nil {
 		return c.fail(refusal(err))
 	}
-	end := lapsing{ID: errand.IDOf(data), Party: PartyAccount(c.chain, e.Party)}
-	if e.Lapsed.method != "" {
-		args, err := c.scheduledArgs(terms.Until.Std(), e.Lapsed.method, e.Lapsed.args)
+	return c.place(&terms, data, e.Lapsed)
+}
+
+func (c *Context) place(terms *errand.Terms, data []byte, lapsed LaterCall) error {
+	end := lapsing{ID: errand.IDOf(data), Party: PartyAccount(c.chain, terms.Party)}
+	if lapsed.method != "" {
+		args, err := c.scheduledArgs(terms.Until.Std(), lapsed.method, lapsed.args)
 		if err != nil {
 			return c.fail(err)
-		} else if end.Method, end.Args = e.Lapsed.method, args; len(args) > MaxLapsedArgsBytes {
+		} else if end.Method, end.Args = lapsed.method, args; len(args) > MaxLapsedArgsBytes {
 			return c.fail(ErrTooLarge.Withf("the arguments of an errand's Lapsed may have %d bytes", MaxLapsedArgsBytes))
 		}
 	}
@@ -113,8 +117,6 @@ func (c *Context) writeErrand(e *Errand) (t errand.Terms, data []byte, err error
 		return t, nil, ErrFailed.Withf("the network's rules have no errands yet")
 	case c.genesis:
 		return t, nil, ErrFailed.Withf("no courier hears of a genesis or a migration, so only a call can place an errand")
-	case c.evm.ChainID != 0:
-		return t, nil, errNoErrandsOnEVM
 	case e.Within < time.Millisecond || e.Within > MaxErrandLife:
 		return t, nil, ErrBadArguments.Withf("an errand lasts from 1 ms to %v", MaxErrandLife)
 	}

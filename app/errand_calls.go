@@ -19,7 +19,8 @@ import (
 // The home's leg sends its word to each other chain, and no call but this one can send or receive that. So a bundle in which any leg
 // acts for the party has the home's leg, and that in turn commits only with all the others.
 
-var errNoErrandsOnEVM = ErrUnknownMethod.Withf("an EVM chain takes no part in errands")
+// errStraddles refuses a bundle whose other legs may have run under rules in which any call could send and receive the reserved messages.
+var errStraddles = ErrUnknownMethod.Withf("the bundle was ordered before the network's rules had errands and answers")
 
 // errandPrefix makes keys that are too long for an application.
 var errandPrefix = strings.Repeat("\x05", MaxKeyBytes)
@@ -47,7 +48,11 @@ func (p *program) declareErrands() {
 		if err != nil {
 			return &Decoded{err: refusal(err)}, 0, nil
 		}
-		return &Decoded{body: &carrying{p, errand.IDOf(data), terms}}, 0, nil
+		e := &carrying{p, errand.IDOf(data), terms}
+		if len(p.onGas) > 0 {
+			return decodedGasCall(e.onGas(mode), nil), 0, nil
+		}
+		return &Decoded{body: e}, 0, nil
 	}
 	apart := map[string]binder{} // so that no submission makes it, and no application schedules it
 	declare(origin{}, apart, new([]Method), errand.Lapse, "Ends an errand.", lapse)
@@ -74,24 +79,33 @@ type carrying struct {
 	errand.Terms
 }
 
-func (e *carrying) run(ctx *Context) ([]byte, error) {
-	own := slices.IndexFunc(e.Legs, func(leg errand.Leg) bool { return leg.Chain == ctx.chain })
-	if ctx.evm.ChainID != 0 {
-		return nil, errNoErrandsOnEVM
+// begin judges the leg, and makes the party its signer. It returns the leg's position.
+func (e *carrying) begin(ctx *Context) (own int, _ error) {
+	own = slices.IndexFunc(e.Legs, func(leg errand.Leg) bool { return leg.Chain == ctx.chain })
+	if ctx.straddles {
+		return own, errStraddles
 	} else if own < 0 || !e.fits(ctx) {
-		return nil, ErrErrandShape
+		return own, ErrErrandShape
 	}
 	done := errand.Notice{ID: e.id, Party: PartyAccount(e.Home, e.Party)}
 	if ctx.chain == e.Home {
 		if err := e.vouch(ctx); err != nil {
-			return nil, err
+			return own, err
 		}
 		done.Board = errand.Board
 	} else if word, _ := ctx.next(e.Home, ctx.chain); !bytes.Equal(word, errand.Word(e.id)) {
-		return nil, ErrMessages.Withf("the errand's home does not vouch for it")
+		return own, ErrMessages.Withf("the errand's home does not vouch for it")
 	}
 	ctx.Emit(errand.EventDone, done)
 	ctx.signer, ctx.key, ctx.session, ctx.depth = done.Party, Account{}, false, e.Depth
+	return own, nil
+}
+
+func (e *carrying) run(ctx *Context) ([]byte, error) {
+	own, err := e.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var calls []wire.LegCall
 	for _, step := range e.Legs[own].Calls {
 		calls = append(calls, wire.LegCall{Method: step.Method, Args: step.Args})

@@ -23,6 +23,7 @@ type GasCall interface {
 // BinaryGasCall declares a GasCall whose arguments are not JSON. decode may keep them.
 func BinaryGasCall(a *Application, name, doc string, decode func(args []byte) (GasCall, error)) {
 	method := Method{Name: name, Doc: doc, Args: &Schema{}, Result: &Schema{}}
+	a.onGas[name] = true
 	addMethod(a.calls, &a.description.Calls, method, func(_ appjson.Mode, args []byte, _ int) (*Decoded, int, error) {
 		return decodedGasCall(decode(bytes.Clone(args))), 0, nil
 	})
@@ -30,6 +31,7 @@ func BinaryGasCall(a *Application, name, doc string, decode func(args []byte) (G
 
 // JSONGasCall declares a GasCall whose arguments A are read as those of Call are, and whose result is an R in JSON.
 func JSONGasCall[R, A any](a *Application, name, doc string, decode func(A) (GasCall, error)) {
+	a.onGas[name] = true
 	addMethod(a.calls, &a.description.Calls, methodOf[A, R](name, doc),
 		func(mode appjson.Mode, data []byte, limit int) (*Decoded, int, error) {
 			var args A

@@ -42,22 +42,23 @@ type Halt struct{}
 
 // Invocation is the setting in which a host runs a call. A query has no signer or messages.
 type Invocation struct {
-	Chain    ChainID
-	Time     wire.Time
-	EVM      EVMSetting
-	Signer   Account
-	Key      Account   // that acts for the Signer, or zero for its first. The host has judged its authority
-	Session  bool      // the Key is a session's, and spends its allowance
-	Messages []Message // all of the header's
-	Chains   []ChainID // of a bundle's legs, in order; nil for a transaction
-	Decider  ChainID
-	Amounts  []OpenAmount // all of the header's
-	Values   []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
-	Earlier  []Machine    // the versions that the chain has run before
-	Inherits bool         // the chain is closed until its owner has sent the keys that its accounts inherit
-	CapsKeys bool         // a call may use only MaxKeysPerCall keys
-	Ration   Ration       // of a GasCall
-	Scratch  *Context     // if not nil, it is overwritten and used in place of a new one
+	Chain     ChainID
+	Time      wire.Time
+	EVM       EVMSetting
+	Signer    Account
+	Key       Account   // that acts for the Signer, or zero for its first. The host has judged its authority
+	Session   bool      // the Key is a session's, and spends its allowance
+	Messages  []Message // all of the header's
+	Chains    []ChainID // of a bundle's legs, in order; nil for a transaction
+	Decider   ChainID
+	Amounts   []OpenAmount // all of the header's
+	Values    []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
+	Earlier   []Machine    // the versions that the chain has run before
+	Inherits  bool         // the chain is closed until its owner has sent the keys that its accounts inherit
+	Straddles bool         // the call was ordered before version 6 of the rules, so its bundle's other legs may have run under earlier ones
+	CapsKeys  bool         // a call may use only MaxKeysPerCall keys
+	Ration    Ration       // of a GasCall
+	Scratch   *Context     // if not nil, it is overwritten and used in place of a new one
 }
 
 // Decoded is a call or a query with its arguments decoded. Unless it is Repeatable it may be run once, since it can change them.
@@ -206,6 +207,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 			capsKeys: in.CapsKeys, inherits: in.Inherits,
 		},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, chains: in.Chains, decider: in.Decider, ration: in.Ration,
+		straddles: in.Straddles,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)

@@ -24,7 +24,7 @@ type Trial struct {
 	Messages []TrialMessage `json:"messages,omitempty" doc:"as the bundle's header would list them"`
 	Discover bool           `json:"discover,omitempty" doc:"let the call send anything, and return what it sends"`
 	Amounts  []TrialAmount  `json:"amounts,omitempty" doc:"the bundle's open amounts"`
-	Decides  bool           `json:"decides,omitempty" doc:"run it as the deciding leg, which can read the amounts' values"`
+	Decides  bool           `json:"decides,omitempty" doc:"run it as the deciding leg, which can read the amounts' values, and send answers"`
 }
 
 // TrialCall is one of a leg's further calls.
@@ -96,7 +96,9 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 		Chain: view.chain, Time: view.time, EVM: view.evm, Earlier: view.earlier, CapsKeys: view.capsKeys,
 		Signer: account, Key: t.Signer, Session: role == authority.Session,
 	}, MaxFuel)
-	ctx.trial = true
+	if ctx.trial = true; t.Decides {
+		ctx.decider = view.chain
+	}
 	for _, m := range t.Messages {
 		if !t.Discover || m.From != view.chain {
 			ctx.messages = append(ctx.messages, Message(m))

@@ -149,7 +149,7 @@ func (c *Client) try(ctx context.Context, s *Submission, slot Slot, whole app.Tr
 	for i, leg := range s.body.Legs {
 		chain := s.body.Header.Legs[i].Chain
 		trial := dryrun.TrialOf(&leg, app.Trial{
-			Discover: whole.Discover, Amounts: whole.Amounts, Decides: len(whole.Amounts) > 0 && chain == s.body.Header.Decider,
+			Discover: whole.Discover, Amounts: whole.Amounts, Decides: chain == s.body.Header.Decider,
 		})
 		for _, m := range whole.Messages {
 			if m.To == chain || (m.From == chain && !whole.Discover) {

@@ -44,9 +44,23 @@ One run had a local network, a courier and the load on four cores of a machine t
 | 200 | 1,200 of 1,200 | 143 ms | 64 ms | 2.2 |
 | 1,000 | 6,000 of 6,000 | 769 ms | 149 ms | 5.2 |
 
-## Left for later
+## On EVM chains
 
-EVM chains refuse errands. A built-in call that sends a query's answer as a message was not built. It would put queries into roots, and today an author may change a query within a version, or let it depend on a map's order.
-Any stranger could then make such a chain's executors differ. So a query would have to be declared fit for it.
+| choice | why |
+|---|---|
+| the system contract's new functions go by the network's rules, and not by a new version of the application | every chain gains them with no act of its owner. A server's replay takes the rules from the block's slot |
+| `placeErrand` checks all that placing could refuse, and numbers each party's errands | a bundle's acts are carried out after the EVM's run. A transaction that failed then would have used its gas, and paid nothing |
+| its end is whole seconds from `block.timestamp` | the id then follows from a record alone, so a server traces and estimates it |
+| a contract's account shows its address | with a hash, a payment to the party on its own home would have reached an address that nobody can act for. A flow's default payee is the signer, so that would have been the usual case |
+| a leg's limit of gas is the largest of the errand's | a call is decoded before its chain is known. Gateways count the same, where they had counted 21,000 |
+| no call at a lapse | it would be a scheduled call on gas, for which nobody has signed. A contract can tell a lapse by the time |
 
-If a chain ever runs older rules than its neighbours, it must still refuse to receive the home's message, or half an errand could commit.
+Acting from the caller's own address has a price. A contract that forwards calls, and guards itself by a list of forbidden targets, now has one more target to forbid. A `DELEGATECALL` would have proved full control, but go-ethereum does not
+tell a precompile who makes one. A derived address at home would be safe, but a Safe would have to move its tokens there first, and fetch them back after a lapse. The manual states the hazard.
+
+## Across the switch of the rules
+
+A tester made an errand commit that nobody had placed. Its bundle was ordered under version 5, in which an ordinary call of the home sent the word. Its deciding leg first ran under version 6. So a leg now refuses an errand, and an answer, if its bundle
+was ordered before the switch. `TestABundleFromBeforeTheSwitchCarriesNoErrandAndNoAnswer` holds that. The same would be needed if a chain could run version 5 beside one with version 6.
+
+[A query's answer as a message](answers.md) has its own entry.

@@ -288,13 +288,13 @@ func TestAnErrandThatNoBundleCouldCarryIsRefused(t *testing.T) {
 	require.Empty(t, w.Errands())
 }
 
-func TestAnEVMChainRefusesItsLegSoTheErrandLapses(t *testing.T) {
+func TestAnEVMChainRefusesAGoCallSoTheErrandLapses(t *testing.T) {
 	w := newAgencies(t, 1)
 	evm := w.Add("evm", newAgency(), nil, apptest.EVM(7, wire.DefaultGasPerSecond))
 	w.place(workOn(1, 2)).MustCommit()
-	refused := w.Carry()[0].MustFail(app.ErrUnknownMethod)
+	refused := w.Carry()[0].MustFail(app.ErrBadArguments)
 	require.Equal(t, evm, refused.Culprit)
-	require.ErrorContains(t, refused.Err, "no part in errands")
+	require.ErrorContains(t, refused.Err, "lists its calls in its arguments")
 	w.Advance(time.Second)
 	require.Equal(t, []uint64{0}, w.deeds())
 	require.EqualValues(t, 1, w.lapses())

@@ -248,7 +248,7 @@ func (e Extension) declareAssets(a *app.Application) {
 	declareAction[AssetPayment](a, e, CallAssetTransfer, "Pays an account on this chain in an asset.")
 	declareAction[AssetFlow](a, e, CallAssetSend, "Sends an asset to other legs of the bundle.")
 	declareAction[AssetFlow](a, e, CallAssetReceive, "Receives an asset from other legs of the bundle.")
-	app.Query(a, QueryAssetBalance, "Returns what an account has of an asset.", assetBalance)
+	app.SteadyQuery(a, QueryAssetBalance, "Returns what an account has of an asset.", assetBalance)
 	app.Query(a, QueryAssetSupply, "Returns an asset's issuer, and how much of it there is.", supplyOf)
 	app.Query(a, QueryAssetReference, "Returns the mint and the burn that have used a reference.", lookUpReference)
 }

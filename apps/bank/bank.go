@@ -342,7 +342,7 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	nothing := func(*app.Context, Flow) (app.None, error) { return app.None{}, nil }
 	Call(a, CallSend, "Locks value here, for other legs of the bundle to receive.", nothing)
 	Call(a, CallReceive, "Issues value that other legs of the bundle have locked.", nothing)
-	app.Query(a, QueryBalance, "Returns what an account can spend.", func(view *app.View, h Holder) (Balance, error) {
+	app.SteadyQuery(a, QueryBalance, "Returns what an account can spend.", func(view *app.View, h Holder) (Balance, error) {
 		return Balance{Balances.Get(view, h.Account)}, nil
 	})
 	app.Query(a, QueryReturnable, "Returns how much another chain can send to this one.", returnable)

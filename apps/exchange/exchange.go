@@ -29,6 +29,7 @@ const (
 	CallCollect    = "collect"
 	QueryLimits    = "limits"
 	QueryBook      = "book"
+	QueryMark      = "mark"
 	QueryPositions = "positions"
 )
 
@@ -71,6 +72,7 @@ func New() *app.Application {
 	a := newTrading()
 	app.Call(a, CallCollect, "Moves what a close-out left of the signer's position to its balance.", collect)
 	app.Query(a, QueryLimits, "Returns the marks past which a market would be closed out.", showLimits)
+	app.SteadyQuery(a, QueryMark, "Returns a market's mark price.", showMark)
 	app.Emits[Met](a, EventFill, "Lots of a resting order traded with the signer's.")
 	app.Emits[Met](a, EventDrop, "A resting order was refunded without a cancel.")
 	app.Emits[TakenOver](a, EventLiquidation, "The signer took over a position.")

@@ -90,6 +90,16 @@ type Mark struct {
 	Price  int64 `json:"price"`
 }
 
+// MarkQuestion is the arguments of QueryMark, which returns a Mark.
+type MarkQuestion struct {
+	Market uint8 `json:"market"`
+}
+
+func showMark(view *app.View, q MarkQuestion) (Mark, error) {
+	m, err := loadMarket(view, q.Market)
+	return Mark{q.Market, m.Mark}, err
+}
+
 func checkPrice(price int64) error {
 	if price < 1 || price > MaxPrice {
 		return app.ErrBadArguments.Withf("the price must be from 1 to %d", MaxPrice)

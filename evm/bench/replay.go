@@ -133,7 +133,7 @@ func (p *replay) take(o *client.ChainOutcome) error {
 var transferEvent = contracts.TestTokenABI().Events["Transfer"].ID
 
 func (p *replay) runAgain(o *client.ChainOutcome, r *record.Record, tx *types.Transaction) {
-	again, err := p.setting.Replay(r, tx, o.Method == record.MethodCalls, machine.Options{})
+	again, err := p.setting.Replay(r, tx, record.IsLeg(o.Method), machine.Options{})
 	same := err == nil && bytes.Equal(codec.Encode(r), codec.Encode(&again.Record)) && r.Block <= p.next.block
 	p.report.Require(check.SerialReplay, same, "%s has another effect on %s than in a serial run (error: %v)", o.ID, p.chain.name, err)
 	r.Apply(p.keys.Get, p.set)

@@ -1,10 +1,32 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.24;
 
+/// A bundle that a contract wants to be made in its name. docs/errands.md has the rules.
+struct Errand {
+    Leg[] legs; // on different chains. An empty one is added for this chain, unless it has one
+    Amount[] amounts;
+    uint32 decider; // the chain whose leg runs last and holds nothing, or 0
+    uint32 within; // it lapses once block.timestamp has grown by so much, which is at most 600
+}
+
+/// One on a Go chain has only steps. One on an EVM chain has the other fields, as in docs/evm-bundles.md.
+struct Leg { uint32 chain; Step[] steps; bool deposit; Call[] calls; bool lateDeposit; Call[] then; }
+
+/// A call on a Go chain, whose args are JSON.
+struct Step { string method; string args; }
+
+/// Without gas it gets all that its leg has left.
+struct Call { address to; uint256 value; bytes data; uint64 gas; }
+
+/// An open amount, which the leg on the setter's chain sets within these bounds.
+struct Amount { string name; uint32 setter; uint64 min; uint64 max; }
+
 /// The system contract, through which contracts take part in bundles. A chain is named by its number in the registry.
 ///
 /// All that it does is undone if the calling frame reverts. The functions up to sendCoin work only in the calls of a leg.
 interface IHarborline {
+    event ErrandPlaced(address indexed party, bytes32 indexed id, uint64 until);
+
     /// Sends up to 983 bytes to a contract on another chain. The bundle commits only if that contract receives them.
     function sendMessage(uint32 chain, address receiver, bytes calldata data) external;
 
@@ -22,9 +44,21 @@ interface IHarborline {
     /// before those of its "then". It works in any leg.
     function credit(bytes32 slot, string calldata name, uint256 unit) external;
 
+    /// Takes the next message from a Go chain, which must be a number from its answer to a query. The args are JSON, as that chain
+    /// writes them. The number is between least and most, which are equal unless it has come as an open amount.
+    function receiveNumber(uint32 chain, string calldata query, string calldata args, string calldata field)
+        external returns (uint256 least, uint256 most);
+
     /// Pays the call's value to an account on the coin's chain, and returns what is less than a unit to the caller. Unless name is
     /// empty, the payment sets that open amount.
     function sendCoin(bytes32 account, string calldata name) external payable;
+
+    /// Asks for a bundle, which commits once or lapses. The caller is its party. Its calls on this chain come from the caller's own
+    /// address, so a contract that makes calls for others must not let them call this. The party pays each leg's gas.
+    function placeErrand(Errand calldata errand) external returns (bytes32 id);
+
+    /// Returns the account, on every chain, of an address that places errands on a chain.
+    function partyAccount(uint32 home, address party) external view returns (bytes32);
 
     /// Returns the ERC-20 of an asset, by its whole name, and makes it unless it exists. It is at the same address on every chain.
     function assetToken(string calldata asset) external returns (address);

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"iter"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,15 +20,36 @@ func selector(signature string) [4]byte { return [4]byte(crypto.Keccak256([]byte
 
 // arguments reads Solidity's ABI, by position. What it cannot read is zero.
 type arguments struct {
-	data      []byte
+	data []byte
+	*reading
+}
+
+// reading is shared by a function's arguments and the tuples in them.
+type reading struct {
 	malformed bool
+	room      uint64 // for further bytes and items, since many offsets can point at the same ones
+}
+
+// limit bounds all the bytes and items that are read from now on.
+func (r *reading) limit(room uint64) { r.room = room }
+
+func (r *reading) use(room uint64) bool {
+	if r.malformed = r.malformed || room > r.room; r.malformed {
+		return false
+	}
+	r.room -= room
+	return true
 }
 
 func splitInput(input []byte) (name [4]byte, _ *arguments) {
-	if len(input) < len(name) {
-		return name, new(arguments)
+	whole := &struct {
+		arguments
+		own reading
+	}{own: reading{room: math.MaxUint64}}
+	if whole.reading = &whole.own; len(input) >= len(name) {
+		name, whole.data = [4]byte(input), input[len(name):]
 	}
-	return [4]byte(input), &arguments{data: input[len(name):]}
+	return name, &whole.arguments
 }
 
 func (a *arguments) slice(at, length uint64) []byte {
@@ -66,7 +88,31 @@ func (a *arguments) address(i uint64) common.Address {
 func (a *arguments) bytes(i, most uint64) []byte {
 	at := a.upTo(i, uint64(len(a.data)))
 	a.malformed = a.malformed || at%wordBytes != 0
-	return a.slice(at+wordBytes, a.upTo(at/wordBytes, most))
+	length := a.upTo(at/wordBytes, most)
+	a.use(length)
+	return a.slice(at+wordBytes, length)
+}
+
+// tuple follows the offset of a value whose size is not fixed.
+func (a *arguments) tuple(i uint64) *arguments {
+	at := a.upTo(i, uint64(len(a.data)))
+	a.malformed = a.malformed || at%wordBytes != 0
+	return &arguments{a.data[at:], a.reading}
+}
+
+// list yields the tuples of an array, until one is malformed.
+func (a *arguments) list(i, most uint64) iter.Seq[*arguments] {
+	const roomPerItem = 8 // less than any takes in JSON
+	return func(yield func(*arguments) bool) {
+		t := a.tuple(i)
+		count := t.upTo(0, most)
+		items := &arguments{t.data[min(wordBytes, len(t.data)):], a.reading}
+		for item := range count {
+			if !a.use(roomPerItem) || !yield(items.tuple(item)) {
+				return
+			}
+		}
+	}
 }
 
 // name reads that of an open amount.

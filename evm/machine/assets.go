@@ -12,7 +12,6 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/contracts"
-	"harborline.example/harborline/evm/record"
 )
 
 // Each asset has one ERC-20, contracts/AssetToken.sol. Its address is a hash that neither a key nor a creation can give, so only the
@@ -84,6 +83,7 @@ func (y *system) receiveAsset(*arguments) ([]byte, error) {
 	if !ok {
 		return nil, errors.New("the next message from the asset's home is missing, or is no payment in it")
 	}
-	words := common.LeftPadBytes(record.AddressOf(p.To).Bytes(), wordBytes)
+	payee, _ := y.setting.addressOf(p.To)
+	words := common.LeftPadBytes(payee[:], wordBytes)
 	return appendBytes(append(words, uint256.NewInt(p.Amount).PaddedBytes(wordBytes)...), []byte(p.Open)), nil
 }

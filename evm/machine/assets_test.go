@@ -58,15 +58,15 @@ func (h home) requireBooks(c *chain, there int64) {
 	require.Equal(h.net.t, []int64{3000, there}, []int64{report.Found.Int64(), report.Chains[1].Found.Int64()})
 }
 
-func (c *chain) tokenOf(asset bank.Asset) contract {
-	c.do(ann, c.system().call("assetToken", string(asset)))
-	return contract{c, contracts.AssetTokenABI(), machine.TokenOf(asset)}
+func (c *chain) usdToken() contract {
+	c.do(ann, c.system().call("assetToken", string(usd)))
+	return contract{c, contracts.AssetTokenABI(), machine.TokenOf(usd)}
 }
 
 func TestAnAssetIsAnERC20(t *testing.T) {
 	n := newPinnedNetwork(t, 6)
 	h, c := n.addHome(), n.evm("a")
-	token := c.tokenOf(usd)
+	token := c.usdToken()
 	require.Equal(t, []any{"usd@1", "usd@1", uint8(0)}, []any{token.read("name"), token.read("symbol"), token.read("decimals")})
 	deposit := func(u user) bundle {
 		return n.bundle(nil, c.calls(u, token.call("accept")), h.sends(u, usd, bank.Remittance{Chain: c.ID, Amount: 300}))
@@ -77,7 +77,7 @@ func TestAnAssetIsAnERC20(t *testing.T) {
 	require.Empty(t, n.HotKeys())
 	c.do(bob, token.call("approve", ann.address, big.NewInt(50)))
 	c.do(ann, token.call("transferFrom", bob.address, ann.address, big.NewInt(50)))
-	c.tokenOf(usd).expect(big.NewInt(350), "balanceOf", ann.address) // to make it again changes nothing
+	c.usdToken().expect(big.NewInt(350), "balanceOf", ann.address) // to make it again changes nothing
 
 	withdraw := func(amount uint64) *apptest.Outcome {
 		return n.send(h.receives(ann, bank.Remittance{Chain: c.ID, Amount: amount}),
@@ -108,7 +108,7 @@ func TestOnlyItsTokenMovesAnAssetAndOnlyForItsHomesPayment(t *testing.T) {
 		code := forward(vm.CALL, contracts.System)
 		g.Alloc[somewhere] = types.Account{Code: code, Balance: common.Big0, Storage: map[common.Hash]common.Hash{{}: name}}
 	})
-	token, five := c.tokenOf(usd), bank.Remittance{Chain: c.ID, Amount: 5}
+	token, five := c.usdToken(), bank.Remittance{Chain: c.ID, Amount: 5}
 	n.send(h.sends(ann, usd, five), c.calls(ann, token.call("accept"))).MustCommit()
 
 	n.send(h.sends(ann, eur, five), c.calls(ann, token.call("accept"))).MustFail(machine.ErrReverted)

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"harborline.example/harborline/app"
@@ -15,6 +16,17 @@ type bundle interface {
 	// message is the next from a chain, after so many that this call has received.
 	message(from app.ChainID, taken int) record.Answer
 	amount(name string) record.Answer
+	// depth is one byte: that of the errand whose leg this is, or 0.
+	depth() record.Answer
+	// number is the least and the most that a message says of a question, in eight bytes each.
+	number(message []byte, q question) record.Answer
+}
+
+// question asks for one number of a query's answer.
+type question struct {
+	query string
+	args  []byte
+	field string
 }
 
 // liveBundle is the bundle of a leg that a chain runs.
@@ -47,6 +59,19 @@ func (b *liveBundle) amount(name string) record.Answer {
 	return record.Answer{Found: true, Data: binary.BigEndian.AppendUint64(nil, value)}
 }
 
+func (b *liveBundle) depth() record.Answer {
+	return record.Answer{Found: true, Data: []byte{b.ctx.ErrandDepth()}}
+}
+
+func (b *liveBundle) number(message []byte, q question) record.Answer {
+	number, err := b.ctx.ReadNumber(message, q.query, q.args, q.field)
+	if err != nil {
+		b.lack = cmp.Or(b.lack, err)
+		return record.Answer{}
+	}
+	return record.Answer{Found: true, Data: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, number.Min()), number.Max())}
+}
+
 // recordedBundle gives a record's answers again. Without any, it is a bundle that is not open.
 type recordedBundle struct{ answers []record.Answer }
 
@@ -60,3 +85,5 @@ func (b *recordedBundle) next() (a record.Answer) {
 func (b *recordedBundle) open() record.Answer                    { return b.next() }
 func (b *recordedBundle) message(app.ChainID, int) record.Answer { return b.next() }
 func (b *recordedBundle) amount(string) record.Answer            { return b.next() }
+func (b *recordedBundle) depth() record.Answer                   { return b.next() }
+func (b *recordedBundle) number([]byte, question) record.Answer  { return b.next() }

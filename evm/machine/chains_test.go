@@ -103,7 +103,7 @@ func (c *chain) follow(method string, result []byte) record.Records {
 			require.NoError(t, err)
 			_, err = types.NewPragueSigner(tx.ChainId()).Sender(tx)
 			require.Equal(t, method == record.MethodTx, err == nil, "only a transaction has a signature")
-			again, err := c.setting.Replay(r, tx, method == record.MethodCalls, machine.Options{})
+			again, err := c.setting.Replay(r, tx, record.IsLeg(method), machine.Options{})
 			require.NoError(t, err)
 			require.Equal(t, codec.Encode(r), codec.Encode(&again.Record))
 		}

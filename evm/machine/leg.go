@@ -64,6 +64,7 @@ type legRun struct {
 	ctx     app.GasContext
 	setting *Setting
 	from    common.Address
+	party   bool // from is a party of this chain, and may be a contract
 
 	gas     uint64
 	spare   uint64   // what is left of spareGas
@@ -74,8 +75,9 @@ type legRun struct {
 }
 
 func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
-	r := &legRun{leg: l, ctx: ctx, from: record.AddressOf(ctx.Signer()), gas: wire.EVMGasPerLeg, spare: l.spareGas}
+	r := &legRun{leg: l, ctx: ctx, gas: wire.EVMGasPerLeg, spare: l.spareGas}
 	if r.setting, err = l.version.settingOf(ctx); err == nil {
+		r.from, r.party = r.setting.addressOf(ctx.Signer())
 		err = r.run()
 	}
 	if err != nil {
@@ -130,7 +132,8 @@ func (r *legRun) receivePayment() (credit, error) {
 		return credit{}, app.ErrBadArguments.Withf("this chain's coin is tied to no other")
 	}
 	payee, amount, err := r.receive(coin.Asset, coin.Chain)
-	return credit{record.BalanceKey(record.AddressOf(payee)), amount, uint256.NewInt(uint64(coin.WeiPerUnit))}, err
+	address, _ := r.setting.addressOf(payee)
+	return credit{record.BalanceKey(address), amount, uint256.NewInt(uint64(coin.WeiPerUnit))}, err
 }
 
 // receive bounds the assets that the whole leg takes, since all legs add them to one counter.
@@ -185,7 +188,11 @@ func (r *legRun) runOn(state record.State, call *record.Call, spare *uint64, o O
 		ChainID: new(big.Int).SetUint64(s.ChainID), To: &call.To, Value: call.Value.ToBig(), Data: call.Data, Gas: gas,
 		GasFeeCap: new(big.Int).SetUint64(uint64(s.BaseFee)),
 	})
-	effect, err := s.Run(s.Message(tx, r.from).SkipNonceCheck(), o)
+	msg := s.Message(tx, r.from).SkipNonceCheck()
+	if r.party {
+		msg.SkipEOACheck()
+	}
+	effect, err := s.Run(msg, o)
 	if err != nil {
 		return nil, err
 	}
@@ -267,6 +274,8 @@ func (r *legRun) carryOut(a act) (err error) {
 		}
 	case paying:
 		err = r.pay(a)
+	case placing:
+		err = r.ctx.PlaceWritten(a.terms, a.data)
 	case setting:
 		_, err = r.ctx.SetAmount(a.name, a.value)
 	case crediting:

@@ -103,6 +103,13 @@ func (t *signedTx) Run(ctx app.GasContext) ([]byte, uint64, error) {
 	if err != nil {
 		return nil, gasOfInvalid, refusalOf(err)
 	}
+	for _, a := range effect.acts {
+		if p, is := a.(placing); is {
+			if err := ctx.PlaceWritten(p.terms, p.data); err != nil {
+				return nil, effect.MaxUsedGas, err
+			}
+		}
+	}
 	effect.Record.Tx = t.raw
 	return encode(record.Records{effect.Record}), effect.MaxUsedGas, apply(ctx, &effect.Record)
 }

@@ -146,7 +146,7 @@ func (s Setting) Replay(r *record.Record, tx *types.Transaction, leg bool, o Opt
 	msg := s.Message(tx, r.From)
 	if leg {
 		o.bundle = &recordedBundle{r.Answers}
-		msg.SkipNonceCheck()
+		msg.SkipNonceCheck().SkipEOACheck() // the chain has judged its sender
 	}
 	effect, err := s.Run(msg, o)
 	if err == nil {

@@ -104,6 +104,8 @@ var functions = map[[4]byte]function{
 func (y *system) function(name [4]byte) function {
 	if f, has := assetFunctions[name]; has && !y.setting.quirks().NoAssetTokens {
 		return f
+	} else if f, has := errandFunctions[name]; has && !y.setting.quirks().NoErrands {
+		return f
 	}
 	return functions[name]
 }

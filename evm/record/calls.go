@@ -26,6 +26,9 @@ const (
 	MethodTick = wire.EVMTick
 )
 
+// IsLeg reports whether a method's result is a LegResult, unless it is empty. That of an errand is.
+func IsLeg(method string) bool { return method == MethodCalls || method == wire.ErrandCall }
+
 // Limits of one Leg.
 const (
 	MaxCalls  = 16
@@ -97,7 +100,7 @@ const firstLegNonce = 2_147_483_000
 // its bundle's id as r, and its record's position in its nonce. The rules are those of the outcome's slot.
 func (list Records) Transaction(i int, method string, id wire.ID, rules wire.Rules) (*types.Transaction, error) {
 	tx := new(types.Transaction)
-	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || method != MethodCalls {
+	if err := tx.UnmarshalBinary(list[i].Tx); err != nil || !IsLeg(method) {
 		return tx, err
 	} else if rules > wire.NewestRules { // they may show the call otherwise, and all servers must give it one hash
 		return nil, wire.ErrNewerRules

@@ -79,7 +79,7 @@ func Of(method string, result []byte) (records Records, err error) {
 	if len(result) == 0 {
 		return nil, nil
 	}
-	if method == MethodCalls {
+	if IsLeg(method) {
 		_, text, _ := bytes.Cut(result, []byte(`"records":"`)) // the last field of a LegResult, which followers need alone
 		if result, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSuffix(text, []byte(`"}`))); err != nil {
 			return nil, err

@@ -123,7 +123,7 @@ func decodeOutcomes(outcomes []client.ChainOutcome, rules wire.Rules) (all []*mi
 	for _, o := range outcomes {
 		records, err := record.Of(o.Method, o.Result)
 		for i := 0; i < len(records) && err == nil; i++ {
-			m := &minedTx{record: &records[i], leg: o.Method == record.MethodCalls}
+			m := &minedTx{record: &records[i], leg: record.IsLeg(o.Method)}
 			if all = append(all, m); m.record.Tx == nil {
 				continue
 			}

@@ -34,6 +34,9 @@ type Config struct {
 	Dir     string // for the server alone; all in it can be made again
 	// Sponsor, if not nil, gives passes to what the server sends. It is for a chain that lists this key among its sponsors.
 	Sponsor *client.Key
+	// Courier has the server carry the chain's errands, after leaving each to other couriers for CourierWait.
+	Courier     bool
+	CourierWait time.Duration
 	// Proxies are the networks whose X-Forwarded-For is believed, besides loopback.
 	Proxies []netip.Prefix
 	Metrics prometheus.Registerer
@@ -63,6 +66,9 @@ func Run(ctx context.Context, listener net.Listener, cfg Config) error {
 	}, fail)
 	if err != nil {
 		return err
+	}
+	if cfg.Courier {
+		go c.carryErrands(running, cfg)
 	}
 	entry, meters := newDoor(cfg.Ready), newMetrics(cfg.Metrics)
 	entry.proxies = cfg.Proxies

@@ -20,12 +20,22 @@ export const Token = {
 
 export const network = new Network();
 await network.start();
-const served = await network.addChain("tools");
-export const { url } = served;
+export const { url, chain, newWallet } = await addChain("tools");
 export const socketUrl = url.replace("http", "ws");
-export const chain = await harborlineChain(url, network.id);
 
-function connect(key, options) {
+export async function addChain(name) {
+  const { url, accounts } = await network.addChain(name);
+  const chain = await harborlineChain(url, network.id);
+  const faucet = connect(chain, accounts[0].key, { nonceManager });
+  async function newWallet() {
+    const wallet = connect(chain, generatePrivateKey());
+    await faucet.pay(wallet.address, parseEther("100"));
+    return wallet;
+  }
+  return { url, chain, newWallet };
+}
+
+function connect(chain, key, options) {
   const account = privateKeyToAccount(key, options);
   const client = createWalletClient({ chain, account, transport: http() }).extend(publicActions);
   const succeeded = (receipt) => (assert.equal(receipt.status, "success"), receipt);
@@ -44,14 +54,6 @@ function connect(key, options) {
   }));
 }
 
-const faucet = connect(served.accounts[0].key, { nonceManager });
-
-export async function newWallet() {
-  const wallet = connect(generatePrivateKey());
-  await faucet.pay(wallet.address, parseEther("100"));
-  return wallet;
-}
-
 /** Copies one of the projects here, since tools write beside their sources. */
 export function copyOf(t, project) {
   const folder = fs.mkdtempSync(path.join(os.tmpdir(), "harborline-tools-"));
@@ -59,6 +61,7 @@ export function copyOf(t, project) {
   fs.cpSync(path.join(import.meta.dirname, project), folder, { recursive: true });
   fs.copyFileSync(path.join(import.meta.dirname, "package.json"), path.join(folder, "package.json"));
   fs.symlinkSync(path.join(import.meta.dirname, "node_modules"), path.join(folder, "node_modules"));
+  fs.cpSync(require.resolve("../contracts/Harborline.sol"), path.join(folder, "harborline/Harborline.sol"));
   return folder;
 }
 

@@ -6,7 +6,7 @@ import { erc721Abi } from "viem";
 import { copyOf, newWallet, url } from "./chain.js";
 
 /** Returns a function that runs a command in a copy of the project, and gives its output. */
-function shell(t, wallet) {
+export function shell(t, wallet) {
   const env = { ...process.env, ETH_RPC_URL: url, KEY: wallet.privateKey, HARDHAT_IGNITION_CONFIRM_DEPLOYMENT: "no" };
   const options = { cwd: copyOf(t, "project"), env, signal: t.signal };
   return async (command) => (await promisify(exec)(command, options)).stdout.trim();

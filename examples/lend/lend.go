@@ -23,7 +23,7 @@ var (
 	cash      = app.NewCounters[app.None]("cash")
 	allDebt   = app.NewCounters[app.None]("all-debt")
 	allShares = app.NewCounters[app.None]("all-shares")
-	// unposted counts the loans whose fees are not in the price yet.
+	// unposted counts the loans and liquidations that are not in the price yet.
 	unposted = app.NewCounters[app.None]("unposted")
 
 	shares     = app.NewCounters[app.Account]("shares")
@@ -112,6 +112,7 @@ func newMarket() *app.Application {
 	app.Query(a, "position", "Returns what an account has here.", func(view *app.View, h bank.Holder) (Position, error) {
 		return Position{shares.Get(view, h.Account), debt.Get(view, h.Account), collateral.Get(view, h.Account)}, nil
 	})
+	declareLiquidation(a)
 	replayOldSlots(a)
 	return a
 }
@@ -203,6 +204,13 @@ func redeemShares(ctx *app.Context, own, price uint64, open string) error {
 }
 
 func borrow(ctx *app.Context, _ app.None) (app.None, error) {
+	if _, err := borrowUnwatched(ctx, app.None{}); err != nil {
+		return app.None{}, err
+	}
+	return app.None{}, watchLoan(ctx)
+}
+
+func borrowUnwatched(ctx *app.Context, _ app.None) (app.None, error) {
 	loan, pledged, err := receivePledge(ctx)
 	if err != nil {
 		return app.None{}, err

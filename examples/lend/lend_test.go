@@ -31,6 +31,7 @@ func newOracle() *app.Application {
 		}
 		return app.None{}, ctx.SendJSON(4, p)
 	})
+	declareSwap(a)
 	return a
 }
 

@@ -2,9 +2,17 @@ package main
 
 import "harborline.example/harborline/app"
 
-// replayOldSlots serves only the chains that ran this example under release 0.2.0, when it traded at the posted price.
-// Leave this file out of a chain of your own.
+// replayOldSlots serves only the chains that ran this example under earlier releases. Until 0.5.0 it never liquidated, and
+// under 0.2.0 it traded at the posted price. Leave this file out of a chain of your own.
 func replayOldSlots(a *app.Application) {
+	unwatched := app.New(a.Name(), a.Version())
+	app.Call(unwatched, "supply", "", supply)
+	app.Call(unwatched, "withdraw", "", withdraw)
+	app.Call(unwatched, "borrow", "", borrowUnwatched)
+	app.Call(unwatched, "repay", "", repay)
+	app.Call(unwatched, "accrue", "", accrue)
+	a.ReplayWith(5, unwatched)
+
 	old := app.New(a.Name(), a.Version())
 	app.Call(old, "supply", "", func(ctx *app.Context, _ app.None) (Supplied, error) {
 		paid, err := receive(ctx, chainsOf(ctx).Asset)

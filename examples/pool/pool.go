@@ -94,7 +94,7 @@ func newPool() *app.Application {
 	app.Query(a, "pool", "Returns the reserves.", func(view *app.View, _ app.None) (Pool, error) {
 		return poolOf(view), nil
 	})
-	app.Query(a, "quote", "Returns what a swap of this amount would gain now.", quote)
+	app.SteadyQuery(a, "quote", "Returns what a swap of this amount would gain now.", quote)
 	app.Query(a, "holdings", "Returns an account's shares and credit.", holdings)
 	return a
 }

@@ -41,7 +41,7 @@ func chainRunCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
 		return r.run(in, args[0], func(ctx context.Context, c *crew) error {
-			if err := c.greet(); err != nil || in.runsEVM(args[0]) {
+			if err := c.greet(); err != nil {
 				return err
 			}
 			in.courierOf(in.client, args[0]).Run(ctx)

@@ -24,16 +24,6 @@ func (in *Invocation) courierOf(c *client.Client, chain string) *courier.Courier
 	return &courier.Courier{Client: c, Home: chain, Tell: func(text string) { in.note("%s", text) }}
 }
 
-// checkHome wants a chain that can place errands.
-func (in *Invocation) checkHome(chain string) error {
-	if _, err := in.chainID(chain); err != nil {
-		return err
-	} else if in.runsEVM(chain) {
-		return badInput("%s is an EVM chain, which places no errands", chain)
-	}
-	return nil
-}
-
 func courierCommand() *cobra.Command {
 	var from string
 	var standby bool
@@ -51,7 +41,7 @@ func courierCommand() *cobra.Command {
 		}
 		if in.awaitRegistry(args[0]); in.ctx.Err() != nil {
 			return nil //nolint:nilerr // a signal is how a server ends
-		} else if err := in.checkHome(args[0]); err != nil {
+		} else if _, err := in.chainID(args[0]); err != nil {
 			return err
 		}
 		c := in.courierOf(in.client, args[0])
@@ -60,7 +50,9 @@ func courierCommand() *cobra.Command {
 		}
 		if from != "" {
 			if c.Signer, err = in.courierKey(from); err == nil {
-				c.Passes, err = in.passes()
+				var passes []client.Pass
+				passes, err = in.passes()
+				c.Passes = func() ([]client.Pass, error) { return passes, nil }
 			}
 		} else if in.cmd.Flags().Changed("pass") {
 			err = badInput("a pass is for one key: name it with --from")
@@ -95,7 +87,7 @@ func (in *Invocation) carryLocalErrands(ctx context.Context) {
 	for last := client.ChainID(0); ctx.Err() == nil; {
 		n, err := layout.LoadNetwork(in.Dir)
 		for ; err == nil && n.HasChain(last+1); last++ {
-			if n.Registered(last+1) == 0 || n.RunsEVM(last+1) {
+			if n.Registered(last+1) == 0 {
 				continue
 			} else if c == nil {
 				if c, err = client.New(n.Clone(), client.Options{}); err != nil {
@@ -135,11 +127,14 @@ func errandsCommand() *cobra.Command {
 		Example: "  harborline errands lend\n  harborline errands lend --party treasury",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
-		if err := in.checkHome(args[0]); err != nil {
+		if _, err := in.chainID(args[0]); err != nil {
 			return err
 		} else if limit < 1 {
 			return badInput("--limit must be positive")
 		} else if home, _ := in.chainID(args[0]); party != "" {
+			if in.runsEVM(args[0]) {
+				party = strings.ToLower(party) // an address
+			}
 			account := app.PartyAccount(home, party)
 			return in.Print(map[string]any{"account": account}, func(w io.Writer) { fmt.Fprintln(w, account) })
 		}
@@ -166,7 +161,7 @@ func errandsCommand() *cobra.Command {
 		_ = runs.Wait() // none fails
 		return in.Print(all, func(w io.Writer) { in.showErrands(w, all) })
 	})
-	cmd.Flags().StringVar(&party, "party", "", "print the account of this party of the chain, and list nothing")
+	cmd.Flags().StringVar(&party, "party", "", "print the account of this party of the chain, which on an EVM chain is an address, and list nothing")
 	cmd.Flags().IntVar(&limit, "limit", defaultErrands, "the most that are listed, newest first")
 	return cmd
 }

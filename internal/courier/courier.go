@@ -41,7 +41,8 @@ type Courier struct {
 	Home   string
 	// Signer is needed only where a chain wants a pass. Without it each attempt has a new key, so that no errand waits in another's line.
 	Signer *Signer
-	Passes []client.Pass
+	// Passes, unless it is nil, gives the Signer's for each attempt.
+	Passes func() ([]client.Pass, error)
 	// Wait is how long an errand is left to other couriers.
 	Wait time.Duration
 	// Tell hears of each errand that lapses, and of a failure to follow the home. Calls to it do not overlap.
@@ -169,13 +170,19 @@ func (c *Courier) carry(ctx context.Context, t *task, e *errand.Placed, r *route
 }
 
 // attempt submits the errand if its dry run succeeds. It returns an error unless the errand is over.
-func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, _ error) {
+func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, err error) {
+	var passes []client.Pass
+	if c.Passes != nil {
+		if passes, err = c.Passes(); err != nil {
+			return false, err
+		}
+	}
 	signer := c.Signer
 	if signer == nil {
 		key := sig.GenerateKey()
 		signer = &Signer{key.Public(), func(digest client.Hash) (client.Signature, error) { return key.Sign(digest), nil }}
 	}
-	s, run, err := Prepare(ctx, c.Client, e, signer.Account, c.Passes)
+	s, run, err := Prepare(ctx, c.Client, e, signer.Account, passes)
 	if run != nil && run.Legs[slices.Index(e.Chains(), e.Home)].Code == app.ErrNoErrand.Code { // only the home is believed about that
 		return true, nil
 	} else if err != nil {

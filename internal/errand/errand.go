@@ -7,6 +7,7 @@ package errand
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,8 +22,10 @@ import (
 
 // The built-in calls.
 const (
-	Call  = "_errand" // every leg of an errand's bundle makes it
-	Lapse = "_lapse"  // the home makes it at the errand's end
+	Call  = wire.ErrandCall // every leg of an errand's bundle makes it
+	Lapse = "_lapse"        // the home makes it at the errand's end
+	// Answer is the one built-in call that a party may make. It sends a query's answer, and acts for nobody.
+	Answer = "_answer"
 )
 
 // Limits of one errand.
@@ -67,9 +70,26 @@ type Step struct {
 // IDOf returns the id of an errand's bytes.
 func IDOf(data []byte) sig.Hash { return sig.DigestBytes("harborline/errand/1", data) }
 
-// PartyAccount is a party's account on every chain. It is a hash, so nobody has its key.
+// PartyAccount is a party's account on every chain. Nobody has its key.
 func PartyAccount(home wire.ChainID, party string) sig.PublicKey {
+	if address, _ := hex.DecodeString(strings.TrimPrefix(party, "0x")); len(address) == addressBytes && PartyOf([addressBytes]byte(address)) == party {
+		return AddressAccount(home, [addressBytes]byte(address))
+	}
 	return sig.PublicKey(sig.DigestBytes("harborline/party/1", append(binary.BigEndian.AppendUint32(nil, uint32(home)), party...)))
+}
+
+const addressBytes = 20
+
+// PartyOf is the name of the party that an address is on an EVM chain.
+func PartyOf(address [addressBytes]byte) string { return "0x" + hex.EncodeToString(address[:]) }
+
+// AddressAccount is the PartyAccount of such a party. It shows the address, so that its home can credit any payment to it there. The home's
+// number and a tag follow, which a key would need 2^96 tries to have.
+func AddressAccount(home wire.ChainID, address [addressBytes]byte) (account sig.PublicKey) {
+	copy(account[:], address[:])
+	binary.BigEndian.PutUint32(account[addressBytes:], uint32(home))
+	copy(account[addressBytes+4:], "\xdd\xdd\xdd\xdd\xdd\xdd\xdd\xdd")
+	return account
 }
 
 // Chains lists those of the legs, in order.
@@ -117,7 +137,7 @@ func (t *Terms) Check() error {
 
 // unfit keeps a party from the built-in calls, and so from gaining a key. Their names are too long, or begin with an underscore.
 func (s Step) unfit() bool {
-	return s.Method == "" || len(s.Method) > wire.MaxNameBytes || strings.HasPrefix(s.Method, "_")
+	return s.Method == "" || len(s.Method) > wire.MaxNameBytes || (strings.HasPrefix(s.Method, "_") && s.Method != Answer)
 }
 
 const wordMark = `{"_errand":"`

@@ -41,7 +41,7 @@ func (a *amounts) judge(chain wire.ChainID, v *wire.Verdict) wire.Reason {
 // A forecast is made with their upper bounds.
 func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Inherits: c.cfg.Inherits}
-	run.Chains, run.Decider = it.chains, it.decider
+	run.Chains, run.Decider, run.Straddles = it.chains, it.decider, it.place.Slot < c.cfg.Sixth && c.slot >= c.cfg.Sixth
 	if a := it.agent; a != nil {
 		run.Signer, run.Key, run.Session = a.account, a.key, a.role == authority.Session
 	}

@@ -78,7 +78,7 @@ func (c *Chain) entryToGuess(e *Entry) speculate.Call {
 	if e.Header.Decider == c.cfg.Chain || e.Leg.Account != nil || len(e.Leg.MoreCalls) > 0 {
 		return speculate.Call{}
 	}
-	it := item{signer: e.Leg.Signer, messages: e.Header.Messages, amounts: amountsOf(&e.Header)}
+	it := item{place: wire.Place{Slot: c.slot}, signer: e.Leg.Signer, messages: e.Header.Messages, amounts: amountsOf(&e.Header)}
 	if len(e.Header.Legs) > 1 {
 		it.chains, it.decider = e.Header.Chains(), e.Header.Decider
 	}

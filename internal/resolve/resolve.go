@@ -35,6 +35,7 @@ type Config struct {
 	Returned   bool          // that change was to a version no higher than one that the chain had run before
 	Repaired   wire.Slot     // in which a repair begins, or 0
 	Repairer   uint32        // the version that the chain runs in that slot, whose steps those are
+	Sixth      wire.Slot     // the first under version 6 of the rules, or 0
 	Params     wire.Params
 	Contended  bool           // as in wire.Chain
 	HoldsFor   []wire.ChainID // as in wire.Chain

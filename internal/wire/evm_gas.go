@@ -9,6 +9,9 @@ const (
 	EVMTick        = "tick"
 )
 
+// ErrandCall is the built-in call that carries an errand, whose legs may have calls for EVM chains.
+const ErrandCall = "_errand"
+
 const (
 	// MaxEVMLegGas is that of a leg's calls together. It is below a transaction's, because a bundle that aborts pays nothing.
 	MaxEVMLegGas, maxEVMTransactionGas = 5_000_000, 1 << 24
@@ -46,12 +49,39 @@ func (n *Network) UnpaidGas(chain ChainID, leg *Leg, inBundle bool) (gas uint64)
 	}
 	for _, call := range leg.Calls() {
 		switch stated := (EVMLegGas{}); {
+		case call.Method == ErrandCall:
+			gas += errandGas(call.Args)
 		case call.Method != EVMCalls && call.Method != EVMTransaction: // which runs no code
 			gas += EVMGasPerLeg
 		case call.Method == EVMCalls && json.Unmarshal(call.Args, &stated) == nil:
 			gas += stated.Limit()
 		default:
 			gas += maxEVMTransactionGas
+		}
+	}
+	return gas
+}
+
+// errandGas is that of an errand's largest leg on any EVM chain, since that is the limit of each.
+func errandGas(terms []byte) uint64 {
+	var e struct {
+		Legs []struct {
+			Calls []struct {
+				Call string
+				Args json.RawMessage
+			}
+		}
+	}
+	if json.Unmarshal(terms, &e) != nil {
+		return maxEVMTransactionGas
+	}
+	gas := uint64(EVMGasPerLeg)
+	for _, leg := range e.Legs {
+		if stated := (EVMLegGas{}); len(leg.Calls) == 1 && leg.Calls[0].Call == EVMCalls {
+			if json.Unmarshal(leg.Calls[0].Args, &stated) != nil {
+				return maxEVMTransactionGas
+			}
+			gas = max(gas, stated.Limit())
 		}
 	}
 	return gas

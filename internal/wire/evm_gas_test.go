@@ -22,5 +22,7 @@ func TestUnpaidGasIsTheMostThatALegStates(t *testing.T) {
 		`{"calls":[{"gas":"1000"}]}`:                         1 << 24,
 	} {
 		require.Equal(t, gas, n.UnpaidGas(1, &wire.Leg{Method: wire.EVMCalls, Args: []byte(args)}, false), args)
+		terms := `{"legs":[{"chain":2,"calls":[{"call":"send","args":7}]},{"chain":1,"calls":[{"call":"calls","args":` + args + `}]}]}`
+		require.Equal(t, gas, n.UnpaidGas(1, &wire.Leg{Method: wire.ErrandCall, Args: []byte(terms)}, true), "in an errand: %s", args)
 	}
 }

@@ -1,6 +1,7 @@
 export type * from "./answers.js";
 export { Client } from "./client.js";
 export { Key } from "./crypto.js";
+export { awaitErrand, type Errand, errandsIn, findErrand, partyAccount } from "./errands.js";
 export { HarborlineError, type Rollback } from "./errors.js";
 export { parseJson, stringifyJson } from "./json.js";
 export { changeKeys, type Grant, type KeyChange } from "./keys.js";

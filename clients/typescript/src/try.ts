@@ -68,7 +68,7 @@ function trials(network: Network, body: wire.Body, all: Messages, amounts: Amoun
   return body.legs.map(({ signer, account, moreCalls = [], ...first }, i) => {
     const { id, name } = network.chain(body.header.legs[i]?.chain ?? 0);
     const messages = all.filter(({ from, to }) => to === id || (from === id && !discover));
-    const open = amounts.length > 0 && { amounts, decides: id === body.header.decider };
+    const open = { ...(amounts.length > 0 && { amounts }), ...(id === body.header.decider && { decides: true }) };
     const leg = { signer, account, ...callOf(first), ...(moreCalls.length > 0 && { then: moreCalls.map(callOf) }) };
     return { chain: name, name: "_try", args: { ...leg, messages, discover, ...open } };
   });

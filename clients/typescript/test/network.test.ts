@@ -4,6 +4,7 @@ import { after, describe } from "node:test";
 
 import { testCalls } from "./network/calls.js";
 import { testDeadChains } from "./network/dead.js";
+import { testErrands } from "./network/errands.js";
 import { testExplorer } from "./network/explorer.js";
 import { testFailover } from "./network/failover.js";
 import { testLiars } from "./network/liars.js";
@@ -31,3 +32,4 @@ describe("the package", () => testPackage(net));
 describe("the explorer", () => testExplorer(net));
 describe("dead chains", () => testDeadChains(net));
 describe("changes of members", () => testMembers(net));
+describe("errands", () => testErrands(net));

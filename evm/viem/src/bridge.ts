@@ -28,6 +28,8 @@ const bridge = { address: bridgeAddress, abi: bridgeAbi } as const;
 /** Tokens that an account takes from one chain to another, and what it does there. */
 export interface Crossing {
   account: Address;
+  /** Who gets the tokens on the second chain, if not the same address. For an errand, that is its partyAddress. */
+  accountThere?: Address;
   from: Client;
   to: Client;
   /** The token's address on the first chain. */
@@ -70,10 +72,10 @@ class Side {
   }
 
   /** Readies a transfer of up to a value, and returns what the other side needs to take it. */
-  async depart(account: Address, token: Address, value: bigint, to: Side) {
+  async depart(account: Address, token: Address, value: bigint, to: Side, payee: Address) {
     const arrival = await this.counterpart(token, to);
     if (arrival.home) {
-      const args = [this.number, arrival.token, account, value] as const;
+      const args = [this.number, arrival.token, payee, value] as const;
       return { ...arrival, vaults: await readContract(to.client, { ...bridge, functionName: "findVaults", args }) };
     }
     const args = [account, bridgeAddress] as const;
@@ -107,12 +109,12 @@ export async function introductionBundle(from: Client, to: Client, token: Addres
 
 /** Returns the bundle of a crossing, with the approvals that the bridge needs. The second chain decides. */
 export async function bridgeBundle(crossing: Crossing): Promise<Bundle> {
-  const { account, from, to, token, value, calls, bringBack } = crossing;
-  checkFields("A crossing", crossing, "account", "from", "to", "token", "value", "calls", "bringBack");
+  const { account, accountThere = account, from, to, token, value, calls, bringBack } = crossing;
+  checkFields("A crossing", crossing, "account", "accountThere", "from", "to", "token", "value", "calls", "bringBack");
   if (bringBack) checkFields("bringBack", bringBack, "token", "min", "max");
   const [here, there] = await Promise.all([Side.of(from), Side.of(to)]);
-  const { vaults } = await here.depart(account, token, value, there);
-  here.calls.push(call("send", there.number, token, account, value));
+  const { vaults } = await here.depart(account, token, value, there, accountThere);
+  here.calls.push(call("send", there.number, token, accountThere, value));
   there.calls.push(call("accept", here.number, vaults));
   if (bringBack) there.calls.push(call("mark", bringBack.token));
   there.calls.push(...(calls ?? []));
@@ -123,7 +125,7 @@ export async function bridgeBundle(crossing: Crossing): Promise<Bundle> {
     if (max <= 0n) throw new Error("bringBack needs a positive min, or a max.");
     let unit = 1n;
     while (max / unit >= 1n << 63n) unit *= 10n;
-    const back = await there.depart(account, token, max, here);
+    const back = await there.depart(accountThere, token, max, here, account);
     there.calls.push(call("sendGain", here.number, token, account, "proceeds", unit));
     here.calls.push(call("acceptLater", there.number));
     then.push(call("claim", there.number, back.token, account, back.vaults));

@@ -59,6 +59,11 @@ export function encodeBundle(from: Address, bundle: Bundle): EncodedBundle {
   };
 }
 
+/** Is the one that is named, or else the leg that sets the first amount, or else the last of several. */
+export function deciderOf({ decider, legs, amounts }: EncodedBundle): string | undefined {
+  return decider || (legs.length > 1 ? (amounts[0]?.setter ?? legs.at(-1)?.chain) : undefined);
+}
+
 function encodeAmount(amount: Amount) {
   checkFields("An open amount", amount, "name", "setter", "min", "max");
   return { name: amount.name, setter: amount.setter, min: `${amount.min}`, max: `${amount.max}` };

@@ -1,6 +1,6 @@
 import { hashTypedData, type Hex, stringify, type TypedDataDefinition } from "viem";
 import { accountOf } from "./chains.js";
-import type { EncodedBundle, EncodedCall } from "./encode.js";
+import { deciderOf, type EncodedBundle, type EncodedCall } from "./encode.js";
 
 /** The answer of harborline_prepareBundle, as far as that is used. */
 export interface Prepared {
@@ -38,7 +38,6 @@ export function checkedTypedData(
 ): TypedDataDefinition {
   const numberOf = (chain?: string) =>
     message.legs[asked.legs.findIndex((leg) => leg.chain === chain)]?.chainNumber ?? "0";
-  const defaultDecider = asked.legs.length > 1 ? (asked.amounts[0]?.setter ?? asked.legs.at(-1)?.chain) : undefined;
   const own = {
     ...message,
     legs: asked.legs.map((leg, i) => ({
@@ -53,7 +52,7 @@ export function checkedTypedData(
       memo: leg.memo ?? "0x",
     })),
     amounts: asked.amounts.map((amount) => ({ ...amount, setter: numberOf(amount.setter) })),
-    decider: numberOf(asked.decider || defaultDecider),
+    decider: numberOf(deciderOf(asked)),
   };
   const typed = (message: Record<string, unknown>): TypedDataDefinition => ({
     domain: { name: "Harborline", version: "1", salt: domain.salt },

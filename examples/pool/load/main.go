@@ -2,6 +2,7 @@
 //
 // At a rate, a swap's time runs from when it was due until its outcome is verified on all its chains. With -in-flight,
 // each swap starts when another has ended. With -supply, its proceeds go on to the lending market of examples/lend.
+// With -loans, it drops the price meanwhile, and checks instead that this market liquidates so many loans by itself.
 // Nothing else may trade with the pool meanwhile.
 package main
 
@@ -35,11 +36,12 @@ var pair = [2]string{"payments", "points"}
 
 type market struct {
 	*client.Client
-	traders                 []*client.Key
-	decider                 string
-	paid                    uint64
-	supply                  bool
-	rate, inFlight, seconds int
+	faucet                         *client.Key
+	traders                        []*client.Key
+	decider                        string
+	paid                           uint64
+	supply                         bool
+	rate, inFlight, seconds, loans int
 }
 
 func main() {
@@ -51,8 +53,9 @@ func main() {
 	flag.StringVar(&m.decider, "decider", poolName, `the deciding leg's chain, or "-" for none`)
 	flag.Uint64Var(&m.paid, "paid", 5, "in each swap")
 	flag.BoolVar(&m.supply, "supply", false, "swap for points, and supply those to the chain "+lendName)
-	if flag.Parse(); m.rate < 1 || m.seconds < 1 || m.inFlight < 0 {
-		log.Fatal("-rate, -in-flight and -seconds must be positive")
+	flag.IntVar(&m.loans, "loans", 0, "how many loans on the chain "+lendName+" are to be liquidated")
+	if flag.Parse(); m.rate < 1 || m.seconds < 1 || m.inFlight < 0 || m.loans < 0 || m.loans > traders {
+		log.Fatalf("-rate, -in-flight and -seconds must be positive, and -loans at most %d", traders)
 	}
 	if err := m.run(context.Background(), *dir); err != nil {
 		log.Fatal(err)
@@ -71,6 +74,8 @@ func (m *market) run(ctx context.Context, dir string) error {
 	m.Client = c
 	if err := m.fund(ctx, filepath.Join(dir, "keys", "faucet.key")); err != nil {
 		return err
+	} else if m.loans > 0 {
+		return m.liquidate(ctx)
 	}
 	before, err := m.audit(ctx)
 	if err != nil {
@@ -100,8 +105,9 @@ func (m *market) fund(ctx context.Context, keyPath string) error {
 	if err != nil {
 		return err
 	}
+	m.faucet = client.NewKey(seed)
 	for _, chain := range pair {
-		holder, left := bank.Holder{Account: client.NewKey(seed).Public()}, bank.Balance{}
+		holder, left := bank.Holder{Account: m.faucet.Public()}, bank.Balance{}
 		snapshot, err := m.Read(ctx, client.ReadOptions{}, client.Query{Chain: chain, Name: bank.QueryBalance, Args: holder})
 		if err != nil {
 			return err
@@ -141,20 +147,20 @@ func (m *market) commit(ctx context.Context, key *client.Key, draft client.Draft
 	return nil
 }
 
-func (m *market) swap(ctx context.Context, key *client.Key, from, to string) error {
+func (m *market) swap(ctx context.Context, key *client.Key, from, to string, paid, most uint64) error {
 	const proceeds = "proceeds"
 	pool, _ := m.Network().ChainNamed(poolName)
 	source, _ := m.Network().ChainNamed(from)
-	payment, onward := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: m.paid}), bank.OpenMessage(0, 0, key.Public(), proceeds)
+	payment, onward := bank.Message(0, 0, bank.Payment{To: key.Public(), Amount: paid}), bank.OpenMessage(0, 0, key.Public(), proceeds)
 	flow := &bank.Flow{Receive: []bank.Remittance{{Chain: pool, Open: proceeds}}}
 	draft := client.Draft{
 		Legs: []client.Leg{
-			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: m.paid}}}},
+			{Chain: from, Method: bank.CallSend, Args: bank.Flow{Send: []bank.Remittance{{Chain: pool, Amount: paid}}}},
 			{Chain: poolName, Method: "swap", Args: map[string]any{"from": source, "open": proceeds}},
 			{Chain: to, Method: bank.CallReceive, Args: flow},
 		},
 		Messages: []client.Message{{From: from, To: poolName, Data: payment.Data}, {From: poolName, To: to, Data: onward.Data}},
-		Amounts:  []client.Amount{{Name: proceeds, Setter: poolName, Min: 1, Max: 4 * m.paid}},
+		Amounts:  []client.Amount{{Name: proceeds, Setter: poolName, Min: 1, Max: most}},
 		Decider:  m.decider,
 	}
 	if m.supply {
@@ -195,7 +201,7 @@ func (m *market) trade(ctx context.Context) int {
 			if m.inFlight > 0 {
 				due = time.Now()
 			}
-			err := m.swap(ctx, key, pair[side], pair[1-side])
+			err := m.swap(ctx, key, pair[side], pair[1-side], m.paid, 4*m.paid)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

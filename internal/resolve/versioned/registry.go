@@ -35,7 +35,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap(n, chain, entry, slot),
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
-		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner,
+		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Sixth: wire.FirstSlotUnder(n, 6),
 	}
 }
 

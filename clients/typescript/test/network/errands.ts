@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+
+import { awaitErrand, Client, errandsIn, findErrand, partyAccount } from "../../src/index.js";
+import { type LocalNetwork, packageDir, rejectsWith } from "../support.js";
+
+export function testErrands({ program, dir, genesis, alice, bob }: LocalNetwork): void {
+  test("an errand is open until its party can pay, and then commits", async (t) => {
+    const module = join(packageDir, "../../examples/payroll");
+    const args = ["chain", "run", "payroll", "--module", module, "--dir", dir];
+    const chain = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
+    t.after(async () => {
+      if (chain.kill()) await once(chain, "exit");
+    });
+    for await (const line of createInterface(chain.stdout)) if (line.includes("is ready")) break;
+
+    const client = await Client.connect(genesis);
+    await client.refresh();
+    const send = (name: string, method: string, args: unknown) =>
+      client.submit(client.build({ legs: [{ chain: name, method, args }] }, alice));
+    const placing = await send("payroll", "pay", { chain: 2, to: bob.account, amount: 3 });
+    const [id = "", ...others] = errandsIn(placing.legs[0]?.events ?? []);
+    assert.deepEqual([(await findErrand(client, "payroll", id)).state, others], ["open", []]);
+    await rejectsWith(findErrand(client, "payroll", bob.account), "not_found");
+
+    const end = awaitErrand(client, "payroll", id);
+    const party = partyAccount(client.network.chain("payroll").id, alice.account);
+    await send("payments", "transfer", { to: party, amount: 3 });
+    const { state, outcome } = await end;
+    assert.equal(state, "committed");
+    const { legs } = await client.lookup(outcome.id, ["payments"]);
+    assert.deepEqual(legs[0]?.events.at(-1)?.data, { to: bob.account, amount: 3 });
+  });
+
+  test("a party on an EVM chain has its address in its account", () => {
+    assert.equal(partyAccount(261, `0x${"a9".repeat(20)}`), `${"a9".repeat(20)}00000105${"dd".repeat(8)}`);
+  });
+}
