@@ -35,13 +35,18 @@ type (
 	//		Rules Rules
 	//		// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
 	//		ClientFormat uint32
-	//		Unknown      *UnknownChange
+	//		// ChainRules is made by the sequencers too, and has no other field.
+	//		ChainRules *ChainSwitch
+	//		Unknown    *UnknownChange
 	//		// Era makes the change the beginning of one. No block holds such a change, and it has no other field.
 	//		Era *Era
 	//	}
 	//
 	//	// Digest is what the owner and the admins sign. That of a drill counts for nothing on the real network.
 	//	func (*Change) Digest(n *Network) Hash
+	//
+	//	// IsSwitch reports whether a change is one of the log's rules or of some chains', which nobody signs.
+	//	func (*Change) IsSwitch() bool
 	//
 	//	// OfChain reports whether it is a chain's entry that changes.
 	//	func (*Change) OfChain() bool
@@ -83,6 +88,12 @@ type (
 	//
 	//	// Rules numbers the versions of all that decides what a slot may hold and what its calls do.
 	//	type Rules uint8
+	//
+	//	// ChainSwitch brings late chains to the log's rules.
+	//	type ChainSwitch struct {
+	//		Rules  Rules
+	//		Chains []ChainID // ascending
+	//	}
 	//
 	//	// UnknownChange is one of a kind that a later release has added.
 	//	type UnknownChange struct {

@@ -17,13 +17,15 @@ type Status struct {
 	InFlight int       // submissions that the gateway has accepted, and that are not final yet
 	Chains   []ChainStatus
 	Nodes    []NodeStatus
-	Outdated bool   // the gateway runs an older release than this library
+	Outdated bool   // the gateway runs a release before 0.6.0
 	Closed   *Error // why the gateway now refuses all submissions, or nil
 	// Connections counts those of the gateway's clients. Full says why it turns new ones away, or is nil.
 	Connections, ConnectionLimit int
 	Full                         *Error
 	// SlowCertificates is how long storage has lately taken to sign for its batches, if that is too long.
 	SlowCertificates time.Duration
+	// NewestRules is the newest version of the rules that its program knows.
+	NewestRules int
 	// Clock is when the gateway answered, by its own clock. Received is when the answer came, by this machine's.
 	Clock, Received time.Time
 }
@@ -33,7 +35,7 @@ type NodeStatus struct {
 	Name      string
 	Answering bool
 	Unready   bool // it answers, but does not do its job: it is catching up, or its disk is full
-	Outdated  bool // it runs an older release than the gateway, so the two have no link
+	Outdated  bool // it runs a release that is too old to have a link with the gateway
 	// ArchiveFault says that it is unready since its archive is unchecked or silent, or has lost what it still lacks.
 	ArchiveFault bool
 	// ArchiveCrowded says that more nodes of its committee use its archive than may fail together.
@@ -44,6 +46,8 @@ type NodeStatus struct {
 	ArchiveUnreadDays int
 	// Zone is the one that it last named, if any.
 	Zone string
+	// NewestRules is the newest version of the rules that its program knows, or zero if it has not said.
+	NewestRules int
 }
 
 // ChainStatus is how well a chain keeps up.
@@ -70,7 +74,7 @@ type Migration struct {
 func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 	s := &Status{
 		Gateway: gateway, Ready: reply.GetReady(), Slot: Slot(reply.GetSlot()), Time: reply.GetTime().AsTime(),
-		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion,
+		InFlight: int(reply.GetInFlight()), Outdated: reply.GetLinkVersion() < wire.LinkVersion, NewestRules: int(reply.GetNewestRules()),
 		Received: time.Now(), Zone: reply.GetZone(), SlowCertificates: time.Duration(reply.GetSlowCertificatesMs()) * time.Millisecond,
 	}
 	if s.Clock = s.Received; reply.GetClock() != nil {
@@ -92,7 +96,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 		s.Nodes = append(s.Nodes, NodeStatus{
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
 			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(), Backfilling: node.GetBackfilling(),
-			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()), Zone: node.GetZone(),
+			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()), Zone: node.GetZone(), NewestRules: int(node.GetNewestRules()),
 		})
 	}
 	return s

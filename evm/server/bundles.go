@@ -300,7 +300,10 @@ func (a bundlesAPI) viewOutcome(o *client.Outcome) (*bundleOutcome, error) {
 	for _, leg := range o.Legs {
 		out := legOutcome{Chain: leg.Chain, FromLog: leg.FromLog}
 		if !leg.FromLog && a.hasCalls(leg.Chain, leg.Method) {
-			if err := out.takeCalls(leg.Result, o.ID, a.chain.rulesAt(leg.Slot)); err != nil {
+			n := a.chain.client.Network()
+			id, _ := n.ChainNamed(leg.Chain)
+			// A chain that has upgraded before this server may give its calls other hashes, so they are left out.
+			if err := out.takeCalls(leg.Result, o.ID, n.ChainRulesAt(id, leg.Slot)); err != nil && !errors.Is(err, wire.ErrNewerRules) {
 				return nil, fmt.Errorf("bundle %s has committed, but its result on %s is malformed: %w", o.ID, leg.Chain, err)
 			}
 		} else if json.Valid(leg.Result) {

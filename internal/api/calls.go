@@ -249,6 +249,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		Time: timestamppb.New(status.Time.Std()), InFlight: uint64(status.InFlight), LinkVersion: wire.LinkVersion,
 		Clock: timestamppb.Now(), Connections: uint32(s.guard.Connections()), ConnectionLimit: uint32(s.guard.Room().Connections),
 	}
+	reply.NewestRules = uint32(s.network.Program().Knows)
 	reply.SlowCertificatesMs = uint32(status.SlowCertificates.Milliseconds())
 	no := access.Refusal(ctx) // the last places are kept for other addresses
 	if no == nil || no.Code != refusal.Overloaded {
@@ -270,7 +271,7 @@ func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
 			ArchiveCrowded: node.ArchiveCrowded, Backfilling: node.Backfilling, Outdated: s.outdated(node.Node),
-			ArchiveUnreadDays: node.ArchiveUnreadDays, Zone: node.Zone,
+			ArchiveUnreadDays: node.ArchiveUnreadDays, Zone: node.Zone, NewestRules: uint32(node.Knows),
 		})
 	}
 	return reply, nil

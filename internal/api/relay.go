@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"harborline.example/harborline/internal/codec"
@@ -88,9 +90,9 @@ func (s relayService) RelayQuestion(ctx context.Context, req *pb.RelayQuestionRe
 	if len(req.GetQuestion()) > longestQuestion {
 		return nil, connectError(refusal.New(refusal.TooLarge, "a question has at most %d bytes", longestQuestion))
 	}
-	question, err := wire.DecodeMessage(req.GetQuestion())
-	if err != nil {
-		return nil, connectError(refusal.New(refusal.Malformed, "question: %v", err))
+	question, _, err := wire.DecodeNewer(req.GetQuestion())
+	if err != nil || question == nil {
+		return nil, connectError(refusal.New(refusal.Malformed, "question: %v", cmp.Or(err, errors.New("its kind is unknown"))))
 	}
 	answer, err := await(ctx, s.service, func(done func([]byte, *refusal.Error)) gateway.Cancel {
 		return s.relayer.RelayQuestion(nameOf(ctx), chain, req.GetExecutor(), question, done)

@@ -227,7 +227,7 @@ func readChange(in *Invocation, path string) (*wire.SignedChange, error) {
 		!reflect.ValueOf(c.Chain).IsZero(), c.Seat != nil, c.Groups != nil, c.Admins != nil, c.Suspension != nil,
 		c.Loss != nil, c.Appointment != nil, c.Checkpoint != nil,
 	}
-	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.Rules != 0 { // only one would be signed
+	if len(slices.DeleteFunc(parts, func(has bool) bool { return !has })) > 1 || c.IsSwitch() { // only one would be signed
 		return nil, badInput("%s: a change has just one of chain, seat, storage_groups, admins, suspension, loss, appointment and checkpoint", path)
 	}
 	if predatesALoss(n, c) {

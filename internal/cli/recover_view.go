@@ -279,7 +279,7 @@ func viewPlan(n, kept *wire.Network, era *wire.Era) *planView {
 	for _, a := range recovery.Undone(n, last.Slot) {
 		if a.Change.Era != nil {
 			v.Undone = append(v.Undone, "the recovery of "+clockTime(a.Change.Era.Time))
-		} else if a.Change.Rules == 0 { // the sequencers repeat that one by themselves
+		} else if !a.Change.IsSwitch() { // the sequencers repeat that one by themselves
 			v.Undone = append(v.Undone, describeChange(n, &a.Change))
 		}
 	}

@@ -92,6 +92,11 @@ func DecodePrefix(data []byte, v Value) ([]byte, error) {
 	return rest, err
 }
 
+// DecodePrefixWithin is DecodePrefix with the bound of DecodeWithin.
+func DecodePrefixWithin(data []byte, v Value, room int) (rest []byte, used int, err error) {
+	return run(data, true, room, v)
+}
+
 // Decode fills the zero value v from all of data.
 func Decode(data []byte, v Value) error {
 	_, err := DecodeWithin(data, v, math.MaxInt)

@@ -20,7 +20,7 @@ func withSettings(s layout.Settings, w *watchdog, start node.Start) node.Start {
 		if s.ConfirmedTime != nil {
 			cfg.ConfirmedTime = wire.TimeOf(*s.ConfirmedTime)
 		}
-		cfg.Zone = s.Zone
+		cfg.Zone, cfg.UpgradePatience = s.Zone, time.Duration(s.UpgradePatienceMinutes)*time.Minute
 		return start(cfg)
 	}
 }

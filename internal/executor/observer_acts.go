@@ -22,7 +22,8 @@ func (s *seatless) busy() bool {
 func (s *seatless) SlotRan(slot *run.Slot) {
 	a, chain, busy := &s.acts, s.Network.Chain(s.Self.Chain), s.busy()
 	ran := slot.Fuel > 0 || len(slot.Outcomes) > 0 || len(slot.Writes) > 0
-	upgraded := chain.VersionAt(slot.Slot) != chain.VersionAt(a.stepped) || s.Network.RulesAt(slot.Slot) != s.Network.RulesAt(a.stepped)
+	upgraded := chain.VersionAt(slot.Slot) != chain.VersionAt(a.stepped) ||
+		s.Network.ChainRulesAt(s.Self.Chain, slot.Slot) != s.Network.ChainRulesAt(s.Self.Chain, a.stepped)
 	if ran || upgraded || busy || a.busy {
 		a.later = append(a.later, slot.Slot)
 	}

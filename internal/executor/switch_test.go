@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -180,10 +181,23 @@ func TestAHeaderOfVersion2EndsASectionOfALegacySlot(t *testing.T) {
 }
 
 func TestAnExecutorStopsAtRulesThatItDoesNotKnow(t *testing.T) {
-	w := newWorld(t, 1, 1)
-	w.log.switchRules(wire.NewestRules + 1)
-	w.submit(0, w.pay(1))
-	w.Run(time.Second)
-	require.ErrorIs(t, w.executor(1, 0).Err, wire.ErrNewerRules)
-	require.Empty(t, w.outcomes)
+	const next = wire.NewestRules + 1
+	for want, change := range map[error]wire.Change{
+		wire.ErrNewerRules:  {Rules: next + 1},
+		executor.ErrVersion: {ChainRules: &wire.ChainSwitch{Rules: next, Chains: []wire.ChainID{1}}},
+	} {
+		w := newWorld(t, 1, 1)
+		w.log.switchRules(next)
+		late := w.askRules(1, 1)
+		w.submit(0, late)
+		w.Run(time.Second)
+		w.requireRanLegacy("false", late)
+
+		clear(w.outcomes)
+		w.log.amend(change)
+		w.submit(0, w.pay(1))
+		w.Run(time.Second)
+		require.ErrorIs(t, w.executor(1, 0).Err, want)
+		require.Empty(t, w.outcomes)
+	}
 }

@@ -218,7 +218,7 @@ func (e *explorer) fetch(
 		chain, _ := e.network.ChainNamed(section.GetChain())
 		fetched[chain] = section.GetData()
 	}
-	if found := fetched.Under(e.network.RulesAt(wire.Slot(place.GetSlot()))).Find(e.network, id); found != nil {
+	if found := fetched.Under(e.network.SharedRulesAt(wire.Slot(place.GetSlot()))).Find(e.network, id); found != nil {
 		return found, nil
 	}
 	return nil, errMisplaced

@@ -41,7 +41,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 		v.DrillID = n.SigningID().String()
 	}
 	if names := outdatedNodes(n, statuses); len(names) > 0 {
-		v.Warn("An older release runs on %s. Nodes of different releases have no link, so restart all of them with "+
+		v.Warn("An older release runs on %s. It is too old to have links to the others, so restart all of those nodes with "+
 			"the new one, without waiting for any to be ready.", display.SomeOf(names))
 	}
 	if v.LogStands = best.Slot == 0; v.LogStands {
@@ -93,6 +93,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	v.checkQuotas(n)
 	v.checkLinks(n, statuses, nodes.answering)
 	v.checkArchives(nodes)
+	v.Rules = rulesOf(n, statuses)
 	v.checkZones(n, PlacementOf(n, statuses), nodes.answering)
 	return v
 }

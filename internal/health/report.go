@@ -33,6 +33,7 @@ type Report struct {
 	Roles    []Group     `json:"roles"`
 	Chains   []Chain     `json:"chains"`
 	Zones    []Zone      `json:"zones,omitempty"`
+	Rules    Rules       `json:"rules"`
 
 	Faults    []string `json:"-"` // those problems that stop something
 	LogStands bool     `json:"-"` // or seems to
@@ -86,4 +87,5 @@ func (v *Report) Write(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", z.Name, z.Nodes, cmp.Or(z.stopped(), "nothing"))
 	}
 	_ = table.Flush()
+	v.Rules.write(w)
 }

@@ -49,7 +49,7 @@ func ReadNetwork(path string) (*wire.Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return network, nil
+	return network.RunBy(wire.Program{Follows: true}), nil // the folder may be a late chain's; other roles narrow that when they start
 }
 
 // Folder is a node's folder, locked for one process.

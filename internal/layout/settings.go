@@ -27,6 +27,8 @@ type Settings struct {
 	Retired
 	// ConfirmedTime is for sequencers.
 	ConfirmedTime *time.Time `toml:"confirmed_time,omitempty" comment:"Slots may be dated so, whatever storage's clocks read."`
+	// UpgradePatienceMinutes is for sequencers.
+	UpgradePatienceMinutes uint16 `toml:"upgrade_patience_minutes,omitempty" comment:"How long the last old nodes put off a switch of the rules."`
 	// LostSlots is for sequencers, storage nodes and executors.
 	LostSlots [][]int64 `toml:"lost_slots,omitempty" comment:"The first and last of old slots that no sequencer has."`
 

@@ -186,7 +186,7 @@ func HasCopy(n *wire.Network, s Subject, chain wire.ChainID, slot *wire.BlockHea
 	if !bytes.Contains(section, codec.Encode(&expiry{s.Expiry})) {
 		return false
 	}
-	return slices.ContainsFunc(wire.EntriesUnder(n.RulesAt(slot.Slot), section), func(e wire.Entry) bool {
+	return slices.ContainsFunc(wire.EntriesUnder(n.SharedRulesAt(slot.Slot), section), func(e wire.Entry) bool {
 		h := &e.Header
 		return h.Expiry == s.Expiry && h.ID() == s.ID && h.Live(slot.Time, n.Params) &&
 			int(h.LastChain()) <= n.ChainCountAt(slot.Slot) && e.Check(n, chain) == nil &&
@@ -228,7 +228,7 @@ func (q *Inquest) culprit(place wire.Place) wire.ChainID {
 	}
 	for _, chain := range q.subject.Chains {
 		if slices.ContainsFunc(q.votes, func(v vote) bool {
-			return v.chain == chain && v.Place == place && wire.LateYes(q.n.RulesAt(v.slot), q.n.Params, place, v.slot)
+			return v.chain == chain && v.Place == place && wire.LateYes(q.n.SharedRulesAt(v.slot), q.n.Params, place, v.slot)
 		}) {
 			return chain
 		}

@@ -95,7 +95,7 @@ func (c *Chain) vote(it *item, r *wire.Report, v *wire.Verdict) {
 		c.countRival(it, -1)
 		it.votes |= 1 << leg
 		c.countRival(it, 1)
-		if it.decider != 0 && wire.LateYes(c.cfg.App.Rules(), c.cfg.Params, it.place, c.slot) {
+		if it.decider != 0 && wire.LateYes(c.sharedRules(), c.cfg.Params, it.place, c.slot) {
 			it.late |= 1 << leg
 		}
 		c.charge(it, before&^it.awaited(), (*line).remove)

@@ -45,6 +45,7 @@ type Config struct {
 	Suspended  bool        // every call that the slot orders aborts
 	Inherits   bool        // it is closed until its owner has sent the keys that its accounts inherit
 	Owner      app.Account // who may send such keys, or zero if nobody may
+	Shared     wire.Rules  // that all chains have, if those are older than App's; or else zero
 	Limits     Limits
 	KeyCap     KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.

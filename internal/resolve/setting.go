@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"cmp"
+
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/wire"
 )
@@ -25,6 +27,9 @@ func (c *Chain) setting() setting {
 // quirks are those of the slot that is being run. Restore, NextTimer and the digest must not ask, since a chain that is not running
 // a slot may be configured with older rules.
 func (c *Chain) quirks() *quirk.Set { return quirk.Of(quirk.Under(c.cfg.App.Rules())) }
+
+// sharedRules are those for all that a bundle's other chains work out too, or rely on.
+func (c *Chain) sharedRules() wire.Rules { return cmp.Or(c.cfg.Shared, c.cfg.App.Rules()) }
 
 // note takes account of a run in this setting.
 func (s *setting) note(run *call) { s.readTime = s.readTime || run.result.ReadTime }

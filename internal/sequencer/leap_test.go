@@ -74,7 +74,7 @@ func TestAnEmptiedSequencerVotesWithoutThePastAndSaysThatItLacksIt(t *testing.T)
 	c.empty(victim)
 	for range 2 {
 		c.await(2*time.Second, "it to be ready", victim.Core.Ready)
-		require.Equal(t, wire.Fitness{Backfilling: true}, c.fitnessOf(victim))
+		require.Equal(t, wire.Fitness{Backfilling: true, Knows: wire.NewestRules}, c.fitnessOf(victim))
 		require.True(t, ask[*wire.LogState](c, victim, new(wire.AskLogState)).Lacks)
 		require.Nil(t, ask[*wire.LogState](c, victim, &wire.AskLogState{Slot: 70}).Tip)
 		require.GreaterOrEqual(t, c.metric(victim, "gap_slots"), 6*64.0)
@@ -88,7 +88,7 @@ func TestAnEmptiedSequencerVotesWithoutThePastAndSaysThatItLacksIt(t *testing.T)
 
 	c.tamper = nil
 	c.awaitReady()
-	require.Equal(t, wire.Fitness{Fit: true}, c.fitnessOf(victim))
+	require.Equal(t, wire.Fitness{Fit: true, Knows: wire.NewestRules}, c.fitnessOf(victim))
 	c.requireWholeAlone(victim)
 }
 

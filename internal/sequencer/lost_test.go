@@ -52,7 +52,7 @@ func (c *cluster) requireAllBut(lost spans.Span[wire.Slot]) {
 	c.awaitReady()
 	head := wire.Slot(c.metric(c.sequencers[0], "slot"))
 	for _, n := range c.sequencers {
-		require.Equal(c.t, wire.Fitness{Fit: true}, c.fitnessOf(n))
+		require.Equal(c.t, wire.Fitness{Fit: true, Knows: wire.NewestRules}, c.fitnessOf(n))
 		for slot := wire.Slot(1); slot+64 < head; slot += 64 {
 			require.Equal(c.t, lost.Has(slot), ask[*wire.LogState](c, n, &wire.AskLogState{Slot: slot}).Tip == nil, "%v, slot %d", n.ID, slot)
 		}

@@ -119,7 +119,7 @@ func TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit(t *testing.T) {
 		c.gateway.cfg.Send(&wire.AskFitness{Slot: 1}, victim.ID)
 		require.False(t, c.RunUntil(3*time.Second, victim.Core.Ready))
 		forFollower := func(m wire.Message) bool { _, is := m.(*wire.FoundSlice); return is }
-		require.Equal(t, []wire.Message{&wire.Fitness{ArchiveFault: true}}, slices.DeleteFunc(c.gateway.answers, forFollower))
+		require.Equal(t, []wire.Message{&wire.Fitness{ArchiveFault: true, Knows: wire.NewestRules}}, slices.DeleteFunc(c.gateway.answers, forFollower))
 		require.Positive(t, c.slotsIn(time.Second))
 	}
 	victim.Kill()

@@ -34,6 +34,8 @@ type Node struct {
 	Key *sig.Key
 	// Network is what the node knows of the registry when it starts: the world's genesis, unless it is replaced.
 	Network *wire.Network
+	// Knows are the newest rules of the program that it starts, unless they are zero. A made-up version runs as the real newest.
+	Knows wire.Rules
 
 	Skew     time.Duration // added to its clock
 	Jump     time.Duration // added to its wall clock alone, as when that is set
@@ -82,7 +84,7 @@ func (n *Node) Start() error {
 	if n.Up() {
 		return nil
 	}
-	l := &life{node: n, network: n.Network.Clone(), rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
+	l := &life{node: n, network: n.Network.RunBy(wire.Program{Knows: n.Knows, Follows: n.ID.Role == wire.RoleExecutor}), rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
 	n.life, n.Err, n.Metrics = l, nil, prometheus.NewRegistry()
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,

@@ -46,7 +46,7 @@ func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	able := n.readyOnceHeard() && (m.Slot == 0 || (n.vouches() && n.books.complete >= m.Slot))
 	heard := n.standing.introduced
 	return &wire.Fitness{
-		Request: m.Request, Fit: able && heard, Unheard: able && !heard, Zone: n.cfg.Zone,
+		Request: m.Request, Fit: able && heard, Unheard: able && !heard, Zone: n.cfg.Zone, Knows: n.cfg.Network.Program().Knows,
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
 		ArchiveUnreadDays: max(n.archiver.UnreadDays(), n.pages.archiver.UnreadDays()),
 		Backfilling:       heard && n.takesPart() && (!n.rebuilt() || n.owesMissed()),

@@ -26,6 +26,7 @@ type conn struct {
 	stranger io.Reader // stands in for the socket during the handshake of an accepted connection
 	listed   listing
 	greeting time.Duration // about a round trip
+	newer    bool          // the peer runs the next release
 	extra    bool          // it only carries pieces for a striped link
 	release  func() bool   // stops the Transport's end from closing Go's socket
 

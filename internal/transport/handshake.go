@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,10 +15,10 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// After the TLS handshake the dialler sends one byte, the link's class, and the other end returns it. In TLS 1.3 only
-// such an answer shows the dialler that its own key was accepted.
+// After the TLS handshake the dialler sends two bytes, the link's class and the newest rules that it knows. The other end returns the
+// class, with its own rules. In TLS 1.3 only such an answer shows the dialler that its own key was accepted.
 
-// extraBit is set in that byte for a connection that is added to a striped link.
+// extraBit is set in the first byte for a connection that is added to a striped link.
 const extraBit = 0x80
 
 const (
@@ -108,7 +109,7 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 	})
 	config.NextProtos = append(config.NextProtos, t.olderProtocols()...)
 	c.tls = tls.Client(c, config)
-	greeting := []byte{byte(id.class)}
+	greeting := []byte{byte(id.class), byte(t.knows())}
 	if extra {
 		c.markExtra()
 		greeting[0] |= extraBit
@@ -117,6 +118,9 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 	if began := time.Now(); err == nil {
 		_, err = io.ReadFull(c.tls, greeting)
 		c.greeting = time.Since(began)
+	}
+	if err == nil {
+		err = t.meet(c, wire.Rules(greeting[1]))
 	}
 	if err != nil {
 		c.abandon()
@@ -170,7 +174,7 @@ func (t *Transport) greet(c *conn) {
 		err = t.hearQuestion(c)
 	} else if err == nil {
 		var class Class
-		if class, err = answerGreeting(c); err == nil {
+		if class, err = t.answerGreeting(c); err == nil {
 			t.loop.Post(func() {
 				if peer.Role == wire.RoleExecutor && t.peerOf(peer).key != c.listed.member.Key { // it has lost that seat since
 					c.abandon()
@@ -190,8 +194,8 @@ func (t *Transport) greet(c *conn) {
 	c.abandon()
 }
 
-func answerGreeting(c *conn) (Class, error) {
-	greeting := make([]byte, 1)
+func (t *Transport) answerGreeting(c *conn) (Class, error) {
+	greeting := make([]byte, 2)
 	if _, err := io.ReadFull(c.tls, greeting); err != nil {
 		return 0, err
 	}
@@ -202,8 +206,8 @@ func answerGreeting(c *conn) (Class, error) {
 	if greeting[0]&extraBit != 0 {
 		c.markExtra()
 	}
-	_, err := c.tls.Write(greeting)
-	return class, err
+	_, err := c.tls.Write([]byte{greeting[0], byte(t.knows())})
+	return class, cmp.Or(err, t.meet(c, wire.Rules(greeting[1])))
 }
 
 func (c *conn) markExtra() { c.extra, c.frames.limit = true, stripe.MaxPieceBytes }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,7 +37,9 @@ func Ask(ctx context.Context, n *wire.Network, to wire.Member, question wire.Mes
 		} else if len(frame) == 0 {
 			return ErrNoAnswer
 		}
-		answer, err = wire.DecodeMessage(frame)
+		if answer, _, err = wire.DecodeNewer(frame); answer == nil {
+			return cmp.Or(err, ErrNoAnswer)
+		}
 		return err
 	})
 	return answer, err
@@ -48,8 +51,8 @@ func (t *Transport) hearQuestion(c *conn) error {
 	defer context.AfterFunc(place, func() { c.Close() })()
 	answers := make(chan wire.Message, 1)
 	if err := t.questions.read(place, c.tls, func(frame []byte) error {
-		question, err := wire.DecodeMessage(frame)
-		if err == nil {
+		question, _, err := wire.DecodeNewer(frame)
+		if err == nil { // an unknown one is nil, which no role has an answer to
 			t.loop.Respond(question, func(answer wire.Message) { answers <- answer })
 		}
 		time.Sleep(questionPause)

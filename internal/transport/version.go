@@ -12,13 +12,32 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// Nodes of different wire.LinkVersion do not speak to each other. But a node that dials also offers the older ones, so
-// that it can tell an outdated peer from one that is down.
+// A node has links to those of its own release, the one before and the one after, and sends them all the same bytes. It passes over
+// what the later one has added (wire.DecodeNewer). Releases before wire.RollingRules each had a wire.LinkVersion of their own. A node
+// that dials offers those too, so that it can tell such a peer from one that is down.
 
 // warnEvery is the least pause between warnings of one kind.
 const warnEvery = 10 * time.Second
 
-var errOutdated = errors.New("the peer runs an older release")
+var (
+	errOutdated = errors.New("the peer runs an older release")
+	errFarNewer = errors.New("the peer runs a release that is two or more ahead of this one")
+)
+
+func (t *Transport) knows() wire.Rules { return t.Network.Program().Knows }
+
+// meet takes the rules in a peer's greeting.
+func (t *Transport) meet(c *conn, knows wire.Rules) error {
+	switch own := t.knows(); {
+	case knows < own-1:
+		return errOutdated
+	case knows > own+1:
+		return errFarNewer
+	default:
+		c.newer = knows > own
+		return nil
+	}
+}
 
 // protocolOf names a version of the links and the network's era, so that a mismatch fails the handshake.
 func (t *Transport) protocolOf(version int) string { return protocolName(version, t.Network.Era()) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -38,4 +39,26 @@ func TestAPeerOfAnOlderReleaseIsKnownAsSuchUntilItIsUpgraded(t *testing.T) {
 		from.send(&wire.Hurry{})
 		return !from.Outdated(receiver)
 	}, patience, 10*time.Millisecond)
+}
+
+func TestOnlyNeighbouringReleasesHaveLinks(t *testing.T) {
+	listener := listen(t, "127.0.0.1:0")
+	network := networkWithReceiverOn(listener)
+	old := open(t, network, sim.Key(receiver), listener)
+	newer := func(by wire.Rules) end {
+		return open(t, network.RunBy(wire.Program{Knows: wire.NewestRules + by}), sim.Key(sender), listen(t, "127.0.0.1:0"))
+	}
+	far := newer(2)
+	far.send(&wire.Hurry{})
+	require.Eventually(t, func() bool { return far.Outdated(receiver) }, patience, time.Millisecond)
+	require.Empty(t, old.inbox)
+	far.close()
+
+	next, tip := newer(1), &wire.Tip{Request: 1, View: 2}
+	next.Post(func() {
+		for _, message := range [][]byte{{254, 1}, append(wire.AppendMessage(nil, tip), 1, 2, 3)} {
+			next.SendParcel(node.Parcel{Message: message}, receiver)
+		}
+	})
+	require.Equal(t, delivery{sender, tip}, <-old.inbox)
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 
@@ -64,6 +65,25 @@ func WeighMessage(data []byte) (m Message, memory int, err error) {
 	memory, err = codec.DecodeWithin(data[1:], m, roomFor(data))
 	return m, memory, err
 }
+
+// DecodeNewer is WeighMessage for what a later release may have sent. That may add kinds, for which the message is nil, and fields
+// at a message's end, which are left out. So it must do without an answer to a new kind, and take a field's absence for its old
+// meaning. Any other change needs a version of the rules that the receiver has.
+func DecodeNewer(data []byte) (m Message, memory int, err error) {
+	if len(data) > 0 && constructors[data[0]] == nil {
+		return nil, 0, nil
+	} else if len(data) == 0 {
+		return WeighMessage(data)
+	}
+	m = constructors[data[0]]()
+	rest, memory, err := codec.DecodePrefixWithin(data[1:], m, roomFor(data))
+	if known := len(data) - len(rest); err == nil && len(rest) > max(known, smallAddition) { // or a small message would keep much memory
+		return WeighMessage(bytes.Clone(data[:known]))
+	}
+	return m, memory, err
+}
+
+const smallAddition = 64
 
 // DecodeUntrusted is codec.Decode for what another party has sent, with the bound on memory that messages have.
 func DecodeUntrusted(data []byte, v codec.Value) error {

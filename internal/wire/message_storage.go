@@ -164,6 +164,8 @@ type Fitness struct {
 	Migration Migration
 	// Zone is that of the node's settings, if they name one.
 	Zone string
+	// Knows are the newest rules of the node's program.
+	Knows Rules
 }
 
 // Code implements codec.Value.
@@ -194,6 +196,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.Backfilling)
 	f.Migration.Code(c)
 	c.String(&f.Zone, MaxNameBytes)
+	codec.Uint(c, &f.Knows)
 }
 
 // Code implements codec.Value.

@@ -80,8 +80,10 @@ type Change struct {
 	// Rules makes the change a switch to them. Only the sequencers make one, and it has no field but ClientFormat.
 	Rules Rules `json:"rules,omitempty"`
 	// ClientFormat is the one that clients need under those rules. Switches before version 4 state none.
-	ClientFormat uint32         `json:"-"`
-	Unknown      *UnknownChange `json:"-"`
+	ClientFormat uint32 `json:"-"`
+	// ChainRules is made by the sequencers too, and has no other field.
+	ChainRules *ChainSwitch   `json:"chain_rules,omitempty"`
+	Unknown    *UnknownChange `json:"-"`
 	// Era makes the change the beginning of one. No block holds such a change, and it has no other field.
 	Era *Era `json:"era,omitempty"`
 }
@@ -96,6 +98,8 @@ func (c *Change) kind() uint8 {
 	switch {
 	case c.Rules != 0:
 		return changeOfRules
+	case c.ChainRules != nil:
+		return changeOfChainRules
 	case c.Era != nil:
 		return changeOfEra
 	case c.Unknown != nil:
@@ -183,7 +187,7 @@ func verifyApprovals(approvals []Approval, digest sig.Hash) error {
 // Allows holds a change to every rule but Verify, for the slot that would admit it and that slot's time.
 func (n *Network) Allows(s *SignedChange, slot Slot, now Time) error {
 	r, c := n.roster.Load(), &s.Change
-	if c.Rules != 0 {
+	if c.IsSwitch() {
 		return fmt.Errorf("%w: the sequencers switch the rules by themselves", ErrChange)
 	}
 	if c.Era != nil {
@@ -436,6 +440,8 @@ func (c *Change) code(coder *codec.Coder, inEra bool) {
 		if c.Rules.Since4() {
 			codec.Uint(coder, &c.ClientFormat)
 		}
+	case changeOfChainRules:
+		coder.Sized(MaxHistoryBytes, made(coder, &c.ChainRules))
 	case changeOfEra:
 		if inEra {
 			coder.Fail("an era cannot hold another")

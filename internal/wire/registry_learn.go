@@ -167,7 +167,7 @@ func (n *Network) learnUpTo(proof *FinalHeader, list []Amendment, as learner) er
 	if err := proof.Finality.Verify(n, &proof.Header); err != nil {
 		return err
 	}
-	next, err := n.roster.Load().leadTo(&proof.Header, list, as)
+	next, err := n.leadTo(&proof.Header, list, as)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (n *Network) learnEnd(end *LogEnd, list []Amendment, as learner) error {
 	if err := end.Verify(n); err != nil {
 		return err
 	}
-	next, err := n.roster.Load().leadTo(end.Last(), list, as)
+	next, err := n.leadTo(end.Last(), list, as)
 	if err == nil {
 		n.roster.Store(next)
 	}
@@ -216,8 +216,9 @@ func (n *Network) learnEra(a Amendment, before []Amendment, as learner) error {
 	return nil
 }
 
-// leadTo returns the registry of a header that the caller has verified, given the amendments that r lacks.
-func (r *roster) leadTo(h *BlockHeader, list []Amendment, as learner) (*roster, error) {
+// leadTo returns the registry of a header that the caller has verified, given the amendments that n lacks.
+func (n *Network) leadTo(h *BlockHeader, list []Amendment, as learner) (*roster, error) {
+	r := n.roster.Load()
 	ref := r.ref
 	for i := range list {
 		ref = ref.after(&list[i])
@@ -227,7 +228,7 @@ func (r *roster) leadTo(h *BlockHeader, list []Amendment, as learner) (*roster, 
 	}
 	next := r.amended(list)
 	if next.setOutline(h.Registry.Outline); !as.client {
-		return next, next.lineup.rules.known()
+		return next, n.Program().follows(next.lineup.rules)
 	}
 	return next, checkClientFormat(list)
 }

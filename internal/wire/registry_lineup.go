@@ -38,6 +38,7 @@ type lineup struct {
 	gateways     []Gateway
 	admins       Admins
 	rules        Rules
+	late         lateness
 	suspended    []ChainID
 	losses       *admittedLoss
 	appointments *admittedAppointment
@@ -120,8 +121,9 @@ func (l *lineup) changed(c *Change, v version) *lineup {
 	next := *l
 	next.version, next.before = v, l
 	switch c.kind() {
-	case changeOfRules: // it takes no revision, so that changes on their way stay valid
-		next.rules, next.revision = c.Rules, l.revision
+	case changeOfRules, changeOfChainRules: // they take no revision, so that changes on their way stay valid
+		next.switchRules(c, v.admitted)
+		next.revision = l.revision
 	case changeOfSuspension:
 		next.suspended = c.Suspension.applyTo(l.suspended)
 	case changeOfLoss:

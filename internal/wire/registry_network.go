@@ -27,8 +27,9 @@ type Network struct {
 	Genesis *Genesis
 	Params  Params
 
-	limits []string // see LimitedTo
-	roster atomic.Pointer[roster]
+	limits  []string // see LimitedTo
+	program Program  // see RunBy
+	roster  atomic.Pointer[roster]
 }
 
 var chainName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`)

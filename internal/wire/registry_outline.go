@@ -25,7 +25,7 @@ var ErrOutlined = errors.New("an outline of the registry cannot enter a new era"
 
 // isLandmark decides what an outline keeps of the changes that are not of one chain.
 func (c *Change) isLandmark() bool {
-	return c.Rules != 0 || c.Admins != nil || c.Loss != nil || (c.Seat != nil && c.Seat.Role == RoleSequencer)
+	return c.IsSwitch() || c.Admins != nil || c.Loss != nil || (c.Seat != nil && c.Seat.Role == RoleSequencer)
 }
 
 func (c *Change) ofStorage() bool {

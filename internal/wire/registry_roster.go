@@ -200,7 +200,7 @@ func newRoster(l *lineup) *roster {
 }
 
 func (n *Network) with(r *roster) *Network {
-	other := &Network{ID: n.ID, Genesis: n.Genesis, Params: n.Params, limits: n.limits}
+	other := &Network{ID: n.ID, Genesis: n.Genesis, Params: n.Params, limits: n.limits, program: n.program}
 	other.roster.Store(r)
 	return other
 }

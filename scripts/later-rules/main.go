@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed" // for the release
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,8 +24,10 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/health"
 	"harborline.example/harborline/internal/simulate/plant"
 	"harborline.example/harborline/internal/tomlfile"
+	"harborline.example/harborline/internal/wire"
 )
 
 //go:embed release.toml
@@ -92,7 +95,22 @@ func upgrade(ctx context.Context, this, later, port string, after stage) error {
 		return err
 	}
 	defer stop()
+	if err := awaitSwitch(ctx, later, dir); err != nil {
+		return err
+	}
 	return u.check(ctx, after)
+}
+
+// awaitSwitch returns once the log and all chains have the later rules.
+func awaitSwitch(ctx context.Context, later, dir string) error {
+	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		var report health.Report
+		said, _ := exec.CommandContext(ctx, later, "status", "--json", "--dir", dir).Output() // it fails while a node is not ready
+		if json.Unmarshal(said, &report) == nil && report.Rules.Shared > wire.NewestRules {
+			return nil
+		}
+	}
+	return fmt.Errorf("the rules have not switched: %w", ctx.Err())
 }
 
 func startNetwork(ctx context.Context, program, dir, port string) (stop func(), _ error) {

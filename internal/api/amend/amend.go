@@ -22,7 +22,7 @@ func From(
 	return ask(ctx, gateway, n, n.Learn)
 }
 
-// AsObserver is From for one who runs slots, and so stops at newer rules as a node does, but takes only the eras that a client takes.
+// AsObserver is From for one who runs slots, and so stops at newer rules as an executor does, but takes only the eras that a client takes.
 func AsObserver(
 	ctx context.Context, gateway harborlinev1connect.RegistryServiceClient, n *wire.Network,
 ) (*pb.RegistryResponse, error) {

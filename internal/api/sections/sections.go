@@ -29,7 +29,7 @@ func (s Sections) Under(rules wire.Rules) Sections {
 func (s Sections) In(n *wire.Network, block *wire.BlockHeader) Sections {
 	kept, chains := Sections{}, n.ChainCountAt(block.Slot)
 	for chain, data := range s {
-		for _, entry := range wire.EntriesUnder(n.RulesAt(block.Slot), data) {
+		for _, entry := range wire.EntriesUnder(n.SharedRulesAt(block.Slot), data) {
 			if entry.Header.Live(block.Time, n.Params) && int(entry.Header.LastChain()) <= chains {
 				kept[chain] = codec.Append(kept[chain], &entry)
 			}

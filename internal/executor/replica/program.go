@@ -12,7 +12,7 @@ import (
 )
 
 // ErrVersion is why an executor stops at a slot that needs another program.
-var ErrVersion = errors.New("this program lacks a version of the application")
+var ErrVersion = errors.New("this program lacks a version that its chain needs")
 
 // Program is the versions of an application that an executor carries.
 type Program []app.Machine
@@ -49,13 +49,25 @@ func (p Program) Lacks(chain *wire.Chain, version uint32, when string) error {
 		ErrVersion, chain.Name, chain.App, version, when, has)
 }
 
+// CheckRules fails with ErrVersion if a chain's calls in a slot are under newer rules than n's program knows.
+func CheckRules(n *wire.Network, id wire.ChainID, slot wire.Slot) error {
+	if rules, knows := n.ChainRulesAt(id, slot), n.Program().Knows; rules > knows {
+		return fmt.Errorf("%w: chain %s has switched to version %d of the rules, and this program knows 1 to %d: build it with a newer release",
+			ErrVersion, n.Chain(id).Name, rules, knows)
+	}
+	return nil
+}
+
 // Require returns what is in force on a chain in a slot. If the program lacks that version, its App is nil. It
 // also needs the versions that the chain has left under version 3 of the rules, whose names stay taken.
 func (p Program) Require(n *wire.Network, id wire.ChainID, slot wire.Slot) (resolve.Config, error) {
 	chain := n.ChainAt(id, slot)
 	rules := versioned.ConfigFor(n, id, slot, p.Find(chain, chain.VersionAt(slot)))
 	rules.Versions = p
-	if rules.App == nil {
+	if err := CheckRules(n, id, slot); err != nil {
+		rules.App = nil
+		return rules, err
+	} else if rules.App == nil {
 		return rules, p.Lacks(chain, chain.VersionAt(slot), fmt.Sprintf("from slot %d", rules.Upgraded))
 	}
 	for _, u := range chain.UpgradesUpTo(slot) {

@@ -72,6 +72,10 @@ func (s *Service) Receive(from wire.NodeID, m wire.Message) {
 		} else if c := s.changes.Get(m.Request); c != nil && c.fitness != nil {
 			c.fitness.Hear(from, m)
 		}
+	case *wire.AskFitness:
+		if from.Role == wire.RoleSequencer {
+			s.cfg.Send(&wire.Fitness{Request: m.Request, Fit: s.view.Ready(s.cfg.Now()), Knows: s.cfg.Network.Program().Knows}, from)
+		}
 	case *wire.AskContact:
 		s.probe.tellContact(from, m)
 	case *wire.Versions:

@@ -56,12 +56,13 @@ type ChainStatus struct {
 type NodeStatus struct {
 	Node              wire.NodeID
 	Answering         bool
-	Unready           bool   // it answers, but says that it does not do its job
-	ArchiveFault      bool   // it gives its archive as a cause of that
-	ArchiveCrowded    bool   // as in wire.Fitness
-	Backfilling       bool   // likewise
-	ArchiveUnreadDays uint32 // likewise, in its last answer
-	Zone              string // likewise
+	Unready           bool       // it answers, but says that it does not do its job
+	ArchiveFault      bool       // it gives its archive as a cause of that
+	ArchiveCrowded    bool       // as in wire.Fitness
+	Backfilling       bool       // likewise
+	ArchiveUnreadDays uint32     // likewise, in its last answer
+	Zone              string     // likewise
+	Knows             wire.Rules // likewise
 }
 
 // probe knows which nodes answer.
@@ -125,8 +126,11 @@ func (p *probe) begin(now time.Time) {
 }
 
 // spares reports whether a node need not be asked. Executors are many, so those that are ready and at work are spared,
-// unless an upgrade may have begun a migration.
+// unless an upgrade may have begun a migration, or their programs are being replaced.
 func (p *probe) spares(id wire.NodeID, now time.Time) bool {
+	if n := p.cfg.Network; id.Role == wire.RoleExecutor && n.ChainRulesAt(id.Chain, p.view.Header.Slot+1) < n.Program().Knows {
+		return false
+	}
 	return id.Role == wire.RoleExecutor && !p.lacksUsage(id) && now.Sub(p.heard[id].at) < probeEvery/2 && !p.unfit(id) &&
 		len(p.cfg.Network.Chain(id.Chain).Upgrades) == 0
 }
@@ -248,7 +252,7 @@ func (p *probe) status() *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{
 			Node: id, Answering: answering, Unready: unready, ArchiveFault: unready && answer.ArchiveFault,
 			ArchiveCrowded: answering && answer.ArchiveCrowded, Backfilling: unready && answer.Backfilling,
-			ArchiveUnreadDays: answer.ArchiveUnreadDays, Zone: answer.Zone,
+			ArchiveUnreadDays: answer.ArchiveUnreadDays, Zone: answer.Zone, Knows: answer.Knows,
 		})
 	}
 	return status

@@ -216,7 +216,7 @@ func (c *Chain) ask(ctx context.Context, via *gateway, executor uint8, question 
 	} else if err != nil {
 		return nil, err
 	}
-	answer, err := wire.DecodeMessage(reply.GetAnswer())
+	answer, _, err := wire.DecodeNewer(reply.GetAnswer())
 	if err == nil && !reflect.DeepEqual(wire.QuestionOf(answer), question) {
 		err = errors.New("it has answered another question")
 	}

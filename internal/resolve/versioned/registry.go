@@ -13,8 +13,12 @@ import (
 // ConfigFor reads a chain's configuration for a slot from the registry.
 func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application app.Machine) resolve.Config {
 	entry := n.ChainAt(chain, slot)
-	if application != nil {
-		application = application.MachineUnder(n.RulesAt(slot))
+	own, shared := n.ChainRulesAt(chain, slot), n.SharedRulesAt(slot)
+	if application != nil { // an executor runs no slot under rules that it lacks, and a simulation runs its made-up ones as the newest
+		application = application.MachineUnder(min(own, wire.NewestRules))
+	}
+	if shared == own {
+		shared = 0
 	}
 	var upgraded wire.Slot
 	highest, returned := entry.AppVersion, false
@@ -35,7 +39,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap(n, chain, entry, slot),
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
-		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Sixth: wire.FirstSlotUnder(n, 6),
+		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Shared: shared, Sixth: wire.FirstSlotUnder(n, 6),
 	}
 }
 

@@ -3,6 +3,7 @@ package pool
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -21,6 +22,18 @@ func (p *Pool) allows(c *wire.SignedChange) bool {
 
 // ProposeOnly keeps each change out of this node's blocks for as long as may refuses it.
 func (p *Pool) ProposeOnly(may func(*wire.Change) bool) { p.mayPropose = may }
+
+// ProposeSwitches has each of this node's blocks begin with the switch of the rules that due returns for its registry, if any.
+func (p *Pool) ProposeSwitches(due func(*wire.Network) *wire.SignedChange) { p.dueSwitch = due }
+
+func (p *Pool) switchAfter(parent *ledger.State) *wire.SignedChange {
+	if parent.Outdated() {
+		return &wire.SignedChange{Change: wire.SwitchTo(wire.RollingRules)}
+	} else if p.dueSwitch == nil {
+		return nil
+	}
+	return p.dueSwitch(parent.Registry())
+}
 
 // AddChange takes a change of the registry from a gateway.
 func (p *Pool) AddChange(from wire.NodeID, c *wire.SignedChange) error {

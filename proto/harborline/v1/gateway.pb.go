@@ -2736,7 +2736,7 @@ type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Answering bool                   `protobuf:"varint,2,opt,name=answering,proto3" json:"answering,omitempty"`
-	// It runs an older release than the gateway, so the two have no link.
+	// It runs a release that is too old to have a link with the gateway.
 	Outdated bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// It answers, but does not do its job: it is catching up, or its disk is full.
 	Unready bool `protobuf:"varint,4,opt,name=unready,proto3" json:"unready,omitempty"`
@@ -2749,7 +2749,9 @@ type NodeStatus struct {
 	// How long the archived file that it read longest ago has gone unread. Only a read shows rot.
 	ArchiveUnreadDays uint32 `protobuf:"varint,8,opt,name=archive_unread_days,json=archiveUnreadDays,proto3" json:"archive_unread_days,omitempty"`
 	// The zone that it last named, if any.
-	Zone          string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The newest version of the rules that its program knows, or zero if it has not said.
+	NewestRules   uint32 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2847,6 +2849,13 @@ func (x *NodeStatus) GetZone() string {
 	return ""
 }
 
+func (x *NodeStatus) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
 type StatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId string                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -2874,8 +2883,10 @@ type StatusResponse struct {
 	Full *Refusal `protobuf:"bytes,22,opt,name=full,proto3" json:"full,omitempty"`
 	// How long storage has lately taken to sign for its batches, if that is too long. Otherwise zero.
 	SlowCertificatesMs uint32 `protobuf:"varint,23,opt,name=slow_certificates_ms,json=slowCertificatesMs,proto3" json:"slow_certificates_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The newest version of the rules that its program knows. Releases before 0.6.0 leave it out.
+	NewestRules   uint32 `protobuf:"varint,30,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3016,6 +3027,13 @@ func (x *StatusResponse) GetFull() *Refusal {
 func (x *StatusResponse) GetSlowCertificatesMs() uint32 {
 	if x != nil {
 		return x.SlowCertificatesMs
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
 	}
 	return 0
 }
@@ -4036,7 +4054,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
 	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\xa8\x02\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\xcb\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -4047,7 +4065,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
 	"\vbackfilling\x18\a \x01(\bR\vbackfilling\x12.\n" +
 	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\x12\x12\n" +
-	"\x04zone\x18\t \x01(\tR\x04zone\"\xf1\x04\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\x12!\n" +
+	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\"\x94\x05\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12\x14\n" +
@@ -4066,7 +4085,8 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\vconnections\x18\x14 \x01(\rR\vconnections\x12)\n" +
 	"\x10connection_limit\x18\x15 \x01(\rR\x0fconnectionLimit\x12*\n" +
 	"\x04full\x18\x16 \x01(\v2\x16.harborline.v1.RefusalR\x04full\x120\n" +
-	"\x14slow_certificates_ms\x18\x17 \x01(\rR\x12slowCertificatesMsB\a\n" +
+	"\x14slow_certificates_ms\x18\x17 \x01(\rR\x12slowCertificatesMs\x12!\n" +
+	"\fnewest_rules\x18\x1e \x01(\rR\vnewestRulesB\a\n" +
 	"\x05_seat\"\xe3\x02\n" +
 	"\rStreamRequest\x12=\n" +
 	"\asubmits\x18\x01 \x03(\v2#.harborline.v1.StreamRequest.SubmitR\asubmits\x127\n" +
