@@ -130,6 +130,9 @@ func (r *run) filter(from, to *sim.Node, m wire.Message) wire.Message {
 			r.log.propose(p)
 		}
 	}
+	if r.rollout != nil {
+		r.rollout.distort(from, m)
+	}
 	r.log.overhear(to.ID, m)
 	r.weather.delayed = 0
 	for _, l := range r.weather.links {

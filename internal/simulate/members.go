@@ -178,6 +178,6 @@ func (r *run) teach(m, teacher *machine, path string) {
 		if err == nil {
 			err = node.Teach(m.Core, m.learnt, known)
 		}
-		r.holds(trueAnswers, err == nil, "%s cannot learn the registry of %s: %v", m, teacher, err)
+		r.holds(trueAnswers, err == nil || r.tooOld(m.ID, err), "%s cannot learn the registry of %s: %v", m, teacher, err)
 	}
 }

@@ -60,7 +60,7 @@ func (t *twin) rank(id wire.ID, place wire.Place) {
 // checkOrder holds each commit of a slot against the earlier commits of its signer.
 func (t *twin) checkOrder(out *resolve.Output) {
 	t.checkSending(out)
-	if r := t.state.Registry(); r.ChainAt(t.chain, out.Slot).Contended && quirk.Of(quirk.Under(r.RulesAt(out.Slot))).PassedLegs {
+	if r := t.state.Registry(); r.ChainAt(t.chain, out.Slot).Contended && quirk.Of(quirk.Under(min(r.RulesAt(out.Slot), thisRelease))).PassedLegs {
 		t.senders.contendedAt = out.Slot
 	}
 	for _, o := range out.Outcomes {

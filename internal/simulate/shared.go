@@ -58,7 +58,7 @@ type process struct {
 // drawShared has all seats shared, or all but one of each chain. A process has another seat in each chain.
 func (r *run) drawShared(g *wire.Genesis) {
 	seed, seats := r.result.Seed, len(g.Chains[0].Executors)
-	if shares := seed%sharedEvery == sharedAt || (hasSharedLiar(seed) && seed%legacyEvery != 0); !shares || seed%absencesAt == 0 {
+	if shares := seed%sharedEvery == sharedAt || (hasSharedLiar(seed) && seed%legacyEvery != 0); !shares || seed%absencesAt == 0 || hasUpgrade(seed) {
 		return
 	}
 	for i := range max(seats-r.Rand.IntN(2), 1) {

@@ -52,6 +52,8 @@ const (
 	eraKeeps           = "era_keeps"            // all that was final, if enough honest sequencers are left or its record says so
 	lostStaysLost      = "lost_stays_lost"      // no client verifies a slot or an outcome that a recovery has given up
 	exactIndex         = "exact_index"          // a follower with a cursor ends with just the chain's outcomes
+	switchesWhenReady  = "switches_when_ready"  // the rules, once all nodes know them, or a quorum has for the upgrade's patience
+	knownRules         = "known_rules"          // an executor runs no slot under any others
 	sameTrace          = "same_trace"           // from the same seed
 	runEnds            = "run_ends"             // within a sweep's limit of real time
 )
@@ -120,6 +122,7 @@ type run struct {
 	reads         []*read                      // that a client believed
 	client        *believer
 	logReader     *logReader
+	rollout       *rollout // nil unless the run has one
 
 	honestChains []wire.ChainID
 	gateways     []*machine // the honest ones
@@ -172,6 +175,7 @@ func contain(f func()) error {
 func (r *run) play() {
 	r.castLiars()
 	r.addNodes()
+	r.scheduleUpgrade()
 	r.scheduleTraffic()
 	r.scheduleRobbery()
 	r.scheduleErrands()
@@ -195,8 +199,11 @@ func (r *run) play() {
 }
 
 func (r *run) recovers() bool {
-	return r.await(r.unreadyNode) && r.await(r.lostAccount) && r.callsEnd() && r.await(r.probe()) && r.await(r.silentAlarm) &&
-		r.await(r.endlessErrand)
+	if r.rollout != nil && (!r.await(r.unreadyNode) || !r.await(r.unswitched)) { // a switch waits for nodes that work, and then stops some
+		return false
+	}
+	return r.await(r.unreadyNode) && r.await(r.lostAccount) && r.callsEnd() && r.await(r.probe()) &&
+		r.await(r.silentAlarm) && r.await(r.endlessErrand)
 }
 
 // await runs until lacking, which says what has yet to happen, says nothing.

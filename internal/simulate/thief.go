@@ -53,7 +53,7 @@ func (r *run) scheduleRobbery() {
 		switch {
 		case len(lost) == 0:
 			return
-		case quirk.Of(quirk.Under(r.registry.RulesAt(r.log.state.Slot))).UnrankedChanges:
+		case quirk.Of(quirk.Under(min(r.registry.RulesAt(r.log.state.Slot), thisRelease))).UnrankedChanges:
 		case len(unguarded) > 0:
 			r.insistOn(unguarded, robbed.first, app.KeyChange{Add: []app.Grant{{Key: robbed.recovery.Public(), Role: app.RecoveryKey}}})
 		case r.Elapsed() >= notBefore:

@@ -100,7 +100,9 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 		l.witness.longestPause = max(l.witness.longestPause, next.Time.Std().Sub(l.state.Time.Std()))
 	}
 	l.state, l.finalAt = next, append(l.finalAt, l.Elapsed())
-	l.noteValues(block)
+	if l.noteValues(block); l.rollout != nil {
+		l.rollout.checkSwitches(block)
+	}
 	for _, rival := range l.undecided[slot] {
 		if rival != hash {
 			l.drops.count(rival, &l.proposed[rival].Block)

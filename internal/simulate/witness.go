@@ -110,7 +110,9 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	}
 	if from.ID.Role == wire.RoleExecutor {
 		w.log.twin(chain).watch(sender, m)
-		w.drops.checkReady(sender)
+		if w.drops.checkReady(sender); w.rollout != nil {
+			w.rollout.watch(sender, m)
+		}
 	}
 	switch m := m.(type) {
 	case *wire.Vote:

@@ -50,6 +50,9 @@ var trainsFile []byte
 //go:embed withdrawals.toml
 var withdrawalsFile []byte
 
+//go:embed upgrades.toml
+var upgradesFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -84,14 +87,15 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order, zones, errands, trains, withdrawals struct {
+	var file, ahead, losses, eras, order, zones, errands, trains, withdrawals, upgrades struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
 		tomlfile.Decode("losses.toml", lossesFile, &losses), tomlfile.Decode("eras.toml", erasFile, &eras),
 		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones),
 		tomlfile.Decode("errands.toml", errandsFile, &errands), tomlfile.Decode("trains.toml", trainsFile, &trains),
-		tomlfile.Decode("withdrawals.toml", withdrawalsFile, &withdrawals))
+		tomlfile.Decode("withdrawals.toml", withdrawalsFile, &withdrawals),
+		tomlfile.Decode("upgrades.toml", upgradesFile, &upgrades))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -116,7 +120,10 @@ func Bugs() ([]Bug, error) {
 	for i := range withdrawals.Bugs {
 		withdrawals.Bugs[i].WhyNoWorkload = "no workload has a chain that withdraws out of turn"
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs, withdrawals.Bugs), err
+	for i := range upgrades.Bugs {
+		upgrades.Bugs[i].WhyNoWorkload, upgrades.Bugs[i].firstSeed = "no workload has two releases", simulate.FirstUpgrade
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs, withdrawals.Bugs, upgrades.Bugs), err
 }
 
 // Edits lists all that the bug changes.
