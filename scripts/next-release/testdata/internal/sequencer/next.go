@@ -1,0 +1,8 @@
+package sequencer
+
+import "harborline.example/harborline/internal/wire"
+
+func (r *readiness) tick() {
+	r.tickBefore()
+	r.cfg.Send(new(wire.Rumour), r.cfg.Network.Nodes()...)
+}
