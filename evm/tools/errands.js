@@ -6,6 +6,9 @@ import * as harborline from "../viem/dist/src/index.js";
 import { addChain, network, newWallet, require, Token, until } from "./chain.js";
 import { shell } from "./frameworks.js";
 
+// It comes before any test, since two that register chains at once would choose the same ports.
+const marketChain = await addChain("market");
+
 /** Returns a Safe with three owners, and a function that has some of them sign a call. */
 async function newSafe(wallet) {
   const artifact = (file) => require(`@safe-global/safe-smart-account/build/artifacts/contracts/${file}`);
@@ -35,7 +38,7 @@ async function endOf(wallet, receipt) {
 
 export default function addTests() {
   test("a Safe's errand, which swaps on another chain's Uniswap V2", async (t) => {
-    const [home, market] = [await newWallet(), await (await addChain("market")).newWallet()];
+    const [home, market] = [await newWallet(), await marketChain.newWallet()];
     const [usd, gold] = await Promise.all([home.deploy(Token, "USD"), market.deploy(Token, "GOLD")]);
     await market.pay(home.address, parseEther("1"));
     await harborline.sendBundle(home, await harborline.introductionBundle(home, market, usd.address));
