@@ -66,7 +66,7 @@ func (c *Client) Try(ctx context.Context, s *Submission) (*DryRun, error) {
 }
 
 // Discover is Try for a submission whose messages are not known yet. It hands what each leg sends to the others
-// until nothing changes. Build the submission again with the result's Messages.
+// until nothing changes. Build the submission again with the result's Messages. Any that it has are a first guess, which saves reads.
 func (c *Client) Discover(ctx context.Context, s *Submission) (*DryRun, error) {
 	return c.dryRun(ctx, s, true)
 }
@@ -75,9 +75,7 @@ func (c *Client) Discover(ctx context.Context, s *Submission) (*DryRun, error) {
 func (c *Client) dryRun(ctx context.Context, s *Submission, discover bool) (*DryRun, error) {
 	var known []app.TrialMessage
 	for _, m := range s.body.Header.Messages {
-		if !discover {
-			known = append(known, app.TrialMessage(m))
-		}
+		known = append(known, app.TrialMessage(m))
 	}
 	amounts, slot := s.amountsIn(nil), Slot(0)
 	for range wire.MaxMessages + wire.MaxAmounts + 1 { // each round but the last settles one

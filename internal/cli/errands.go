@@ -152,7 +152,8 @@ func errandsCommand() *cobra.Command {
 		runs.SetLimit(defaultErrands)
 		for i := range all {
 			runs.Go(func() error {
-				if _, _, err := courier.Prepare(in.ctx, in.client, all[i].placed, errand.Board, nil); err != nil {
+				attempt := courier.Attempt{Placed: all[i].placed, Signer: errand.Board}
+				if _, _, err := attempt.Prepare(in.ctx, in.client); err != nil {
 					all[i].Failure = err.Error()
 				}
 				return nil

@@ -134,7 +134,7 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 	r.tasks++
 	group.Go(func() error {
 		defer stop()
-		c.carry(ctx, t, news.Placed, r)
+		c.carry(ctx, t, &Attempt{Placed: news.Placed}, r)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if r.tasks--; r.tasks == 0 {
@@ -148,7 +148,7 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 }
 
 // carry tries until the errand is over. One that is past its end is kept for a while, so that its lapse can be told with the reason.
-func (c *Courier) carry(ctx context.Context, t *task, e *errand.Placed, r *route) {
+func (c *Courier) carry(ctx context.Context, t *task, e *Attempt, r *route) {
 	sleep(ctx, c.Wait)
 	for pause := firstPause; client.Now(c.Client.Network()).Before(e.Until.Std()); pause = min(2*pause, longestPause) {
 		select {
@@ -170,10 +170,9 @@ func (c *Courier) carry(ctx context.Context, t *task, e *errand.Placed, r *route
 }
 
 // attempt submits the errand if its dry run succeeds. It returns an error unless the errand is over.
-func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, err error) {
-	var passes []client.Pass
+func (c *Courier) attempt(ctx context.Context, e *Attempt) (over bool, err error) {
 	if c.Passes != nil {
-		if passes, err = c.Passes(); err != nil {
+		if e.Passes, err = c.Passes(); err != nil {
 			return false, err
 		}
 	}
@@ -182,7 +181,8 @@ func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, err
 		key := sig.GenerateKey()
 		signer = &Signer{key.Public(), func(digest client.Hash) (client.Signature, error) { return key.Sign(digest), nil }}
 	}
-	s, run, err := Prepare(ctx, c.Client, e, signer.Account, passes)
+	e.Signer = signer.Account
+	s, run, err := e.Prepare(ctx, c.Client)
 	if run != nil && run.Legs[slices.Index(e.Chains(), e.Home)].Code == app.ErrNoErrand.Code { // only the home is believed about that
 		return true, nil
 	} else if err != nil {
@@ -198,10 +198,17 @@ func (c *Courier) attempt(ctx context.Context, e *errand.Placed) (over bool, err
 	return err == nil, err
 }
 
-// Prepare makes an errand's bundle by a dry run, as Client.Prepare does. It is not signed.
-func Prepare(
-	ctx context.Context, c *client.Client, e *errand.Placed, signer client.PublicKey, passes []client.Pass,
-) (*client.Submission, *client.DryRun, error) {
+// Attempt is an errand's bundle in the making.
+type Attempt struct {
+	*errand.Placed
+	Signer client.PublicKey
+	Passes []client.Pass
+	// messages are those of the last dry run. The next starts from them, so it takes one read unless they have changed.
+	messages []client.Message
+}
+
+// Prepare makes the bundle by a dry run, as Client.Prepare does. It is not signed.
+func (e *Attempt) Prepare(ctx context.Context, c *client.Client) (*client.Submission, *client.DryRun, error) {
 	last := slices.Max(e.Chains())
 	if !c.Network().HasChain(last) {
 		if _, err := c.Refresh(ctx); err != nil {
@@ -210,16 +217,33 @@ func Prepare(
 			return nil, nil, fmt.Errorf("it has a leg on chain %d, which the network lacks", last)
 		}
 	}
-	n, d := c.Network(), client.Draft{Decider: client.NoDecider, Passes: passes}
+	n, d := c.Network(), client.Draft{Decider: client.NoDecider, Passes: e.Passes, Messages: e.messages}
 	for _, id := range e.Chains() {
-		if d.Legs = append(d.Legs, client.Leg{Chain: n.Chain(id).Name, Method: errand.Call, Args: e.Bytes, Signer: signer}); id == e.Decider {
+		if d.Legs = append(d.Legs, client.Leg{Chain: n.Chain(id).Name, Method: errand.Call, Args: e.Bytes, Signer: e.Signer}); id == e.Decider {
 			d.Decider = n.Chain(id).Name
+		}
+		if len(e.messages) == 0 && id != e.Home {
+			d.Messages = append(d.Messages, client.Message{From: n.Chain(e.Home).Name, To: n.Chain(id).Name, Data: errand.Word(e.ID)})
 		}
 	}
 	for _, a := range e.Amounts {
 		d.Amounts = append(d.Amounts, client.Amount{Name: a.Name, Setter: n.Chain(a.Setter).Name, Min: a.Min, Max: a.Max})
 	}
-	return c.Prepare(ctx, d)
+	guess, err := client.Build(n, d)
+	if err != nil {
+		return nil, nil, err
+	}
+	run, err := c.Discover(ctx, guess)
+	if err != nil {
+		e.messages = nil // in case they were to blame
+		return nil, nil, err
+	}
+	e.messages, d.Messages = run.Messages, run.Messages
+	if at := run.Failure(); at >= 0 {
+		return nil, run, fmt.Errorf("in a dry run the leg on %s fails with %s: %s", d.Legs[at].Chain, run.Legs[at].Code, run.Legs[at].Detail)
+	}
+	s, err := client.Build(n, d)
+	return s, run, err
 }
 
 // Open yields a home's errands that have neither committed nor passed their end, newest first.
