@@ -205,7 +205,9 @@ func (r *run) follow(ctx context.Context, cursor string, ended map[client.Hash]t
 
 func report(what string, times []time.Duration) (median time.Duration) {
 	slices.Sort(times)
-	at := func(percent int) time.Duration { return times[(len(times)-1)*percent/100].Round(100 * time.Microsecond) }
+	at := func(percent int) time.Duration {
+		return times[(len(times)-1)*percent/100].Round(100 * time.Microsecond)
+	}
 	fmt.Printf("%d %s: p50 %v, p99 %v\n", len(times), what, at(50), at(99))
 	return at(50)
 }
