@@ -14,5 +14,5 @@ func (p *pacemaker) absent(member uint8, now time.Time) bool {
 
 // skipsAbsent gives the votes of the others a hop to come.
 func (p *pacemaker) skipsAbsent(leader uint8, now time.Time) bool {
-	return p.absent(leader, now) && p.reached(now, p.entered.Add(p.leaders.reach/2))
+	return p.absent(leader, now) && p.reached(now, p.failingSince.Add(p.leaders.reach/2))
 }

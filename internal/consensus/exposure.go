@@ -4,7 +4,7 @@ import "harborline.example/harborline/internal/wire"
 
 // A leader that shows a few members another block still gets its own notarized. The few fall behind and fail when they lead, so
 // the rest would blame them. But they hold the leader's vote for the one block, and the notarization has its vote for the other.
-// They pass both on, and whoever has checked the pair passes that member over (terms.go). No liar can make such a pair of an
+// They pass both on, and whoever has checked the pair passes that member over (tenure.go). No liar can make such a pair of an
 // honest member's votes.
 
 // expose passes on the votes of those who have signed a notarization, and have sent this node a vote for another block.
@@ -26,7 +26,7 @@ func (e *Engine) convict(proof *wire.DoubleVote) bool {
 	a, b := proof.First, proof.Second
 	member, view := a.Endorsement.Index, a.Ballot.View
 	if a.Ballot.Block == b.Ballot.Block || member != b.Endorsement.Index || int(member) >= e.committee.Size() ||
-		!e.votesIn(view) || e.pace.terms.exposed(member, e.cfg.Now()) {
+		!e.votesIn(view) || e.pace.tenure.exposed(member, e.cfg.Now()) {
 		return false
 	}
 	for _, v := range []wire.Vote{a, b} {
@@ -36,6 +36,7 @@ func (e *Engine) convict(proof *wire.DoubleVote) bool {
 		}
 	}
 	e.cfg.Log.Warn("a sequencer has voted for two blocks in one view: it lies, runs twice or had an old disk", "seat", member, "view", view)
-	e.pace.terms.exposedUntil[member], e.pace.terms.exposedIn = e.cfg.Now().Add(forgiveAfter), e.view
+	e.pace.tenure.depose(e.cfg.Now(), member)
+	e.pace.tenure.members[member].exposedUntil = e.cfg.Now().Add(forgiveAfter)
 	return true
 }

@@ -59,8 +59,10 @@ func newLeaders(c *wire.Committee) leaders {
 func (l *leaders) of(view wire.View) uint8 { return uint8(view % wire.View(len(l.members))) }
 
 func (l *leaders) timeout() time.Duration {
-	return timing.Backoff{Least: minTimeout + max(2*l.median, l.reach), Most: maxTimeout}.Pause(l.backoff)
+	return timing.Backoff{Least: l.leastTimeout(), Most: maxTimeout}.Pause(l.backoff)
 }
+
+func (l *leaders) leastTimeout() time.Duration { return minTimeout + max(2*l.median, l.reach) }
 
 func (l *leaders) measured(length time.Duration) {
 	l.lengths = append(l.lengths[1:], length)

@@ -161,10 +161,10 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 	return c
 }
 
-// goesOn reports whether this node's block in a view can be followed at once.
-func (p *pacemaker) goesOn(view wire.View) bool {
-	now := p.cfg.Now()
-	return !p.wary() && view < p.view+p.depth() && !p.skips(p.successor(view+1, p.succession(view+1)), now)
+// goesOn reports whether this node's block can be followed at once.
+func (p *pacemaker) goesOn(c *candidate) bool {
+	view := c.block.Header.View
+	return !p.wary() && view < p.view+p.depth() && !p.skips(p.leaderAfter(c, view+1), p.cfg.Now())
 }
 
 // plan completes this node's proposal with what it expects to follow. The pool has listed the legs of its batches.
@@ -197,7 +197,7 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 		return !missing(chain) && slices.Contains(train.Ahead, chain)
 	})
 	train.More = follows && !late && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
-		!p.scarce(c.state) && p.goesOn(c.block.Header.View)
+		!p.scarce(c.state) && p.goesOn(c)
 	c.train = *train
 }
 

@@ -44,10 +44,14 @@ func newRegions(t *testing.T, edits ...func(*wire.Genesis)) *world {
 }
 
 // bundles sends one through gateway 0 every 13 ms for a while. A decider of 0 stands for none.
-func (w *world) bundles(d time.Duration, decider wire.ChainID) (attempts []*attempt) {
+func (w *world) bundles(d time.Duration, decider wire.ChainID) []*attempt {
+	return w.bundlesAt(0, d, decider)
+}
+
+func (w *world) bundlesAt(gateway int, d time.Duration, decider wire.ChainID) (attempts []*attempt) {
 	const every = 13 * time.Millisecond
 	for range d / every {
-		attempts = append(attempts, w.submit(0, w.decidedBy(decider, add(1), add(2))))
+		attempts = append(attempts, w.submit(gateway, w.decidedBy(decider, add(1), add(2))))
 		w.Run(every)
 	}
 	return attempts
@@ -88,10 +92,10 @@ func TestHopsOfABundleAcrossRegions(t *testing.T) {
 	}
 }
 
-// Regions 1 and 3 have two sequencers and one. Each is cut off while it leads.
+// Region 0 has the leader and another sequencer, and region 3 has one.
 func TestARegionIsLostAndReturnsAtTheCostOfAFewHops(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []int{1, 3} {
+	for _, lost := range []int{0, 2, 3} {
 		t.Run(fmt.Sprint("region ", lost), func(t *testing.T) {
 			w := newRegions(t)
 			isolate := func(isolated bool) {
@@ -99,16 +103,11 @@ func TestARegionIsLostAndReturnsAtTheCostOfAFewHops(t *testing.T) {
 					n.Isolated = isolated && region(n.ID) == lost
 				}
 			}
-			attempts := w.bundles(time.Second, 1)
-			w.Watch = func(from *sim.Node, m wire.Message) {
-				if _, ok := m.(*wire.Proposal); ok && region(from.ID) == lost {
-					w.Watch = nil
-					w.After(hop, func() { isolate(true) })
-				}
-			}
-			attempts = append(attempts, w.bundles(3*time.Second, 1)...)
+			attempts := w.bundlesAt(1, time.Second, 1)
+			isolate(true)
+			attempts = append(attempts, w.bundlesAt(1, 3*time.Second, 1)...)
 			isolate(false)
-			attempts = append(attempts, w.bundles(time.Second, 1)...)
+			attempts = append(attempts, w.bundlesAt(1, time.Second, 1)...)
 			require.Positive(t, w.Harm.Lost)
 			require.Less(t, w.slowest(attempts), 20*hop)
 			w.awaitReady()
@@ -169,7 +168,7 @@ func TestDistanceIsNotTakenForAChainsLag(t *testing.T) {
 }
 
 // A sequencer that lacks the last slots cannot propose, and casts no vote that would suggest it could.
-func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
+func TestASequencerThatIsCatchingUpIsNotGivenTheLead(t *testing.T) {
 	w := newRegions(t)
 	behind := w.Node(w.Network.Sequencers().Nodes[2])
 	behind.Isolated = true
@@ -194,7 +193,7 @@ func TestASequencerThatIsCatchingUpGetsNoTerm(t *testing.T) {
 }
 
 // It gets slots only once they are final, so it cannot propose. Its other votes must not pass for a sign that it can.
-func TestASequencerThatMissesProposalsGetsNoTerm(t *testing.T) {
+func TestASequencerThatMissesProposalsIsNotGivenTheLead(t *testing.T) {
 	w := newRegions(t)
 	behind := w.Node(w.Network.Sequencers().Nodes[2])
 	votes := 0
@@ -289,13 +288,13 @@ func TestOutcomesComeWhenOnlyOneReplicaSignsAhead(t *testing.T) {
 	require.Less(t, w.slowest(w.bundles(time.Second, 0)), 11*hop)
 }
 
-// Sequencers 2 and 3 are in the region. Whenever it is lost, only one of them may cost a timeout.
+// The leader and sequencer 1 are in the region. Whenever it is lost, only one of them may cost a timeout.
 func TestALostRegionCostsOneTimeout(t *testing.T) {
 	t.Parallel()
 	for views := range time.Duration(7) {
 		t.Run(fmt.Sprint(int(views)), func(t *testing.T) {
 			w := newRegions(t)
-			attempts := w.bundles(500*time.Millisecond, 1)
+			attempts := w.bundlesAt(1, 500*time.Millisecond, 1)
 			var nullified []time.Time
 			w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 				if v, ok := m.(*wire.Vote); ok && v.Ballot.Kind == wire.Nullify && !from.Isolated {
@@ -303,17 +302,17 @@ func TestALostRegionCostsOneTimeout(t *testing.T) {
 				}
 				return m
 			}
-			w.Watch = func(from *sim.Node, m wire.Message) {
-				if p, ok := m.(*wire.Proposal); ok && from.ID.Index == 2 && p.Block.Header.View%10 == 0 {
+			w.Watch = func(_ *sim.Node, m wire.Message) {
+				if p, ok := m.(*wire.Proposal); ok && p.Block.Header.View%7 == 0 {
 					w.Watch = nil
 					w.After(hop+views*w.Network.Params.SlotInterval(), func() {
 						for _, n := range w.Nodes() {
-							n.Isolated = region(n.ID) == 1
+							n.Isolated = region(n.ID) == 0
 						}
 					})
 				}
 			}
-			attempts = append(attempts, w.bundles(2*time.Second, 1)...)
+			attempts = append(attempts, w.bundlesAt(1, 2*time.Second, 1)...)
 			require.Less(t, w.slowest(attempts), 20*hop)
 			require.Less(t, nullified[len(nullified)-1].Sub(nullified[0]), 3*hop, "a view that is skipped takes one")
 		})

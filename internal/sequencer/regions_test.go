@@ -36,7 +36,7 @@ func TestSlotsKeepTheirPaceAcrossRegions(t *testing.T) {
 	before, reports := c.timeouts(), len(c.gateway.reportAges)
 	interval := c.Network.Params.SlotInterval()
 	require.Greater(t, c.slotsIn(2*time.Second), int(2*time.Second/interval)*2/3)
-	require.Less(t, c.longestPause(2*time.Second), hop+interval, "the lead travels once a term")
+	require.Less(t, c.longestPause(2*time.Second), 2*interval, "the lead does not travel")
 	require.Equal(t, before, c.timeouts())
 	require.Less(t, c.gateway.follower.Source().Index, uint8(2), "the gateway follows a sequencer of its region")
 	require.LessOrEqual(t, slices.Max(c.gateway.reportAges[reports:]), wire.Slot(4*hop/interval+2),

@@ -24,22 +24,18 @@ func TestViewsLostToVotesAheadDoNotStretchTheTimeout(t *testing.T) {
 	c := fourInTwoRegions(t)
 	holder, dupe := c.sequencers[0], c.sequencers[2]
 	c.liars[holder.ID] = true
-	var first, latest wire.View
+	var first wire.View
 	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
 		p, proposes := m.(*wire.Proposal)
-		if proposes && first == 0 {
-			if view := p.Block.Header.View; from != holder {
-				latest = view
-			} else if view == latest+1 {
-				first = view
-			}
+		if proposes && first == 0 && from == holder {
+			first = p.Block.Header.View
 		}
 		if first != 0 && c.liars[from.ID] && (!proposes || to != dupe) {
 			return nil
 		}
 		return m
 	}
-	c.await(5*time.Second, "the liar's term", func() bool { return first != 0 })
+	c.await(5*time.Second, "the liar's block", func() bool { return first != 0 })
 	c.awaitProgress(5 * time.Second)
 }
 
@@ -66,24 +62,21 @@ func TestANotarizationThatOneMemberSawIsFetchedBeforeTheTimeout(t *testing.T) {
 	require.Greater(t, slots, 50)
 }
 
-// A holder whose blocks reach too few costs a timeout, a term of lost votes and a spell without votes ahead.
-func TestAHolderThatSpoilsItsTermDoesNotGetTheNext(t *testing.T) {
+// A leader whose blocks reach too few costs a timeout and one more round of votes, however many views were spent.
+func TestALeaderThatSpoilsItsViewsLosesTheLead(t *testing.T) {
 	c := fourInTwoRegions(t)
-	liar := c.sequencers[0]
+	liar, blocks := c.sequencers[0], 0
 	c.liars[liar.ID] = true
-	spoiled := map[wire.View]bool{}
 	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-		if p, proposes := m.(*wire.Proposal); proposes && from == liar && to.ID.Index > 1 {
-			if term := p.Block.Header.View / 10; term%4 == 0 { // its own, and no view that falls to it in turn
-				spoiled[term] = true
-			}
+		if _, proposes := m.(*wire.Proposal); proposes && from == liar && to.ID.Index > 1 {
+			blocks++
 			return nil
 		}
 		return m
 	}
-	c.Run(12 * time.Second)
-	require.NotEmpty(t, spoiled)
-	for term := range spoiled {
-		require.False(t, spoiled[term+4], "it led the terms %v", spoiled)
-	}
+	require.Less(t, c.longestPause(2*time.Second), 12*hop)
+	require.Positive(t, blocks)
+	blocks = 0
+	c.Run(10 * time.Second)
+	require.Zero(t, blocks)
 }

@@ -14,7 +14,7 @@ import (
 // spoiler returns what becomes of a liar's message to an honest sequencer.
 type spoiler func(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message
 
-// tooFew votes for a block only as often as keeps its terms, and shows its blocks to half of the others.
+// tooFew votes for a block only as often as keeps it the lead, and shows its blocks to half of the others.
 func tooFew(*cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
 	return func(_, to *sim.Node, m wire.Message) wire.Message {
 		_, proposes := m.(*wire.Proposal)
@@ -44,16 +44,13 @@ func twins(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
 	}
 }
 
-// framer leads well, but shows another last block to those who may lead next, whose term then fails.
+// framer leads well for a while, and then passes the lead to an honest member, whom it shows another block. That one's views then fail.
 func framer(c *cluster) func(from, to *sim.Node, m wire.Message) wire.Message {
-	size := wire.View(len(c.sequencers))
 	return func(_, to *sim.Node, m wire.Message) wire.Message {
 		if p, proposes := m.(*wire.Proposal); proposes && p.Block.Header.View%10 == 9 {
-			next := p.Block.Header.View/10 + 1
-			if p.Block.Body.Next == wire.ToDeputy {
-				next += size / 2
-			}
-			if wire.View(to.ID.Index) == next%size {
+			victim := uint8(p.Block.Header.View / 10 % wire.View(len(c.sequencers)))
+			p.Block.Body.Next = wire.To(victim)
+			if p.Block.Header.Body = p.Block.Body.Digest(); to.ID.Index == victim {
 				p.Block.Header.Time++
 			}
 		}
@@ -84,10 +81,10 @@ func TestLiarsAcrossRegionsSlowTheLogOnlyAtFirst(t *testing.T) {
 		seats []int
 	}{
 		"neighbours who show too few": {tooFew, []int{0, 1}},
-		"twins as holder and deputy":  {twins, []int{2, 5}},
-		"framers":                     {framer, []int{1, 3}},
-		"framers across":              {framer, []int{3, 6}},
-		"dawdlers":                    {dawdler, []int{1, 3}},
+		"twins":                       {twins, []int{0, 3}},
+		"framers":                     {framer, []int{0, 1}},
+		"framers across":              {framer, []int{0, 6}},
+		"dawdlers":                    {dawdler, []int{0, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := loaded(t)

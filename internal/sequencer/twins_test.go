@@ -46,7 +46,7 @@ func slotsBesideTwins(t *testing.T, seed uint64, liars ...splitLiar) int {
 	return c.slotsIn(8 * time.Second)
 }
 
-// The liars are holder and deputy of one term. Views then take longer under honest leaders too. If those were blamed for
+// Beside two liars, views take longer under honest leaders too. If those were blamed for
 // it, the liars' blame would fade, and they would lead again.
 func TestSlowVotesAreNotHeldAgainstHonestLeaders(t *testing.T) {
 	t.Parallel()
@@ -55,31 +55,31 @@ func TestSlowVotesAreNotHeldAgainstHonestLeaders(t *testing.T) {
 
 func TestTwoLiarsThatSplitTheOthersAreSoonPassedOver(t *testing.T) {
 	t.Parallel()
-	require.Greater(t, slotsBesideTwins(t, 219, splitLiar{2, 0b1010000}, splitLiar{5, 0b1010}), 400)
+	require.Greater(t, slotsBesideTwins(t, 219, splitLiar{0, 0b1010000}, splitLiar{1, 0b101100}), 400)
 }
 
-// Seat 1 gets its blocks notarized, so only the two members that it misleads can tell that it lies.
+// Seat 0 gets its blocks notarized, so only the two members that it misleads can tell that it lies.
 func TestALiarWhoseBlocksAreNotarizedIsExposedByThoseItMisleads(t *testing.T) {
 	t.Parallel()
-	require.Greater(t, slotsBesideTwins(t, 22, splitLiar{5, 0b10001}, splitLiar{1, 0b1100}), 400)
+	require.Greater(t, slotsBesideTwins(t, 22, splitLiar{5, 0b10010}, splitLiar{0, 0b1100}), 400)
 }
 
-func TestOnlyTwoVotesOfOneMemberInOneViewCostItItsTerms(t *testing.T) {
+func TestOnlyTwoVotesOfOneMemberInOneViewCostItTheLead(t *testing.T) {
 	c := loaded(t)
 	c.spreadOut()
 	vote := func(signer int, kind wire.VoteKind, view wire.View, block byte) wire.Vote {
 		b := wire.Ballot{Kind: kind, View: view, Block: sig.Hash{block}}
-		return wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Index: 1, Signature: sim.Key(c.sequencers[signer].ID).Sign(b.Digest(c.Network))}}
+		return wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Index: 0, Signature: sim.Key(c.sequencers[signer].ID).Sign(b.Digest(c.Network))}}
 	}
 	blocksAfter := func(seconds ...wire.Vote) (blocks int) {
 		for _, second := range seconds {
 			for i, n := range c.sequencers {
-				n.Deliver(c.sequencers[(i+1)%7].ID, &wire.DoubleVote{First: vote(1, wire.Notarize, 5, 1), Second: second})
+				n.Deliver(c.sequencers[(i+1)%7].ID, &wire.DoubleVote{First: vote(0, wire.Notarize, 5, 1), Second: second})
 			}
 		}
 		c.Run(time.Second)
 		c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
-			if _, proposes := m.(*wire.Proposal); proposes && from == c.sequencers[1] && to == c.sequencers[0] {
+			if _, proposes := m.(*wire.Proposal); proposes && from == c.sequencers[0] && to == c.sequencers[1] {
 				blocks++
 			}
 			return m
@@ -88,7 +88,7 @@ func TestOnlyTwoVotesOfOneMemberInOneViewCostItItsTerms(t *testing.T) {
 		return blocks
 	}
 	require.GreaterOrEqual(t, blocksAfter(
-		vote(1, wire.Notarize, 5, 1), vote(1, wire.Notarize, 6, 2), vote(1, wire.Finalize, 5, 2), vote(0, wire.Notarize, 5, 2),
+		vote(0, wire.Notarize, 5, 1), vote(0, wire.Notarize, 6, 2), vote(0, wire.Finalize, 5, 2), vote(1, wire.Notarize, 5, 2),
 	), 10)
-	require.Zero(t, blocksAfter(vote(1, wire.Notarize, 5, 2)))
+	require.Zero(t, blocksAfter(vote(0, wire.Notarize, 5, 2)))
 }

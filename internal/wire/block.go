@@ -32,16 +32,20 @@ type Body struct {
 }
 
 // Succession says who leads the view that directly follows a block's, if it builds on that block.
-type Succession uint8
+type Succession uint16
 
-// Views are grouped into terms, each of which has a holder and a deputy.
 const (
-	InTurn Succession = iota // the lead passes on with every view
-	ToHolder
-	ToDeputy
-	OneTurnOn   // to the one whose turn is the view after
-	Successions // how many kinds there are
+	// InTurn leaves the lead to the sequencer whose turn that view is. So do the three values after it, which versions 1 to 5 of
+	// the rules used for terms of several views.
+	InTurn Succession = iota
+	named  Succession = 4
 )
+
+// To names a sequencer, from version 6 of the rules on.
+func To(seat uint8) Succession { return named + Succession(seat) }
+
+// Named returns the sequencer that a succession names, if any.
+func (s Succession) Named() (seat uint8, ok bool) { return uint8(s - named), s >= named }
 
 // Digest is the value of BlockHeader.Body.
 func (b *Body) Digest() sig.Hash { return sig.Digest("harborline/body/1", b) }
@@ -71,8 +75,8 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
 	// Flags beside Next say which later fields follow, so that a body without them has the bytes that it had before version 4.
-	const hasBase, hasPacks Succession = 64, 32
-	flagged := b.Next
+	const hasBase, hasPacks uint8 = 64, 32
+	flagged := uint8(min(b.Next, named))
 	if b.Base != (sig.Hash{}) {
 		flagged |= hasBase
 	}
@@ -80,11 +84,9 @@ func (b *Body) Code(c *codec.Coder) {
 		flagged |= hasPacks
 	}
 	if codec.Uint(c, &flagged); c.Decoding() {
-		b.Next, b.Base, b.Packs = flagged&^(hasBase|hasPacks), sig.Hash{}, nil
+		b.Base, b.Packs = sig.Hash{}, nil
 	}
-	if b.Next >= Successions {
-		c.Fail("unknown succession")
-	}
+	b.Next.code(c, Succession(flagged&^(hasBase|hasPacks)))
 	if flagged&hasBase != 0 {
 		if b.Base.Code(c); b.Base == (sig.Hash{}) {
 			c.Fail("the base is zero")
@@ -94,6 +96,19 @@ func (b *Body) Code(c *codec.Coder) {
 		if codec.List(c, &b.Packs, MaxBlockPacks); len(b.Packs) == 0 {
 			c.Fail("the list of packs is empty")
 		}
+	}
+}
+
+// code takes the kind, which has been coded with the flags.
+func (s *Succession) code(c *codec.Coder, kind Succession) {
+	if kind > named {
+		c.Fail("unknown succession")
+	} else if seat, _ := s.Named(); kind == named {
+		codec.Uint(c, &seat)
+		kind = To(seat)
+	}
+	if c.Decoding() {
+		*s = kind
 	}
 }
 

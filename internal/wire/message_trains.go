@@ -31,6 +31,9 @@ type Ran struct {
 // Unproven tells the other sequencers that a vote has had to wait too long for a gateway's certificate.
 type Unproven struct{ Gateway uint8 }
 
+// Omitted passes on to a leader the certificate of a batch that has waited long. Its signatures show that it is true.
+type Omitted struct{ Certificate }
+
 // Pace tells a follower of a change in how trains run. Until it comes, the zero value holds.
 type Pace struct {
 	BeatMicros uint32    // the time between trains, or zero for the SlotInterval

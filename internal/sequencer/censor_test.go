@@ -1,0 +1,109 @@
+package sequencer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func carriesBatch(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Certificate, *wire.Omitted:
+		return true
+	}
+	return false
+}
+
+func carriesReport(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.ReportShare, *wire.RelayedShares:
+		return true
+	}
+	return false
+}
+
+// longestWaits returns the longest times for which the log orders no batch, and no report.
+func (c *cluster) longestWaits(d time.Duration) (batch, report time.Duration) {
+	var sinceBatch, sinceReport time.Duration
+	for range d / (10 * ms) {
+		batches, reports := c.gateway.ordered, len(c.gateway.reportAges)
+		c.Run(10 * ms)
+		if sinceBatch += 10 * ms; c.gateway.ordered > batches {
+			sinceBatch = 0
+		}
+		if sinceReport += 10 * ms; len(c.gateway.reportAges) > reports {
+			sinceReport = 0
+		}
+		batch, report = max(batch, sinceBatch), max(report, sinceReport)
+	}
+	return batch, report
+}
+
+// The two first seats lead well in every other way, and each would keep the lead for good.
+func TestLeadersThatLastKeepNothingOutOfTheLog(t *testing.T) {
+	t.Parallel()
+	for name, ignores := range map[string]func(wire.Message) bool{"batches": carriesBatch, "reports": carriesReport} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			c.spreadOut()
+			censors := c.sequencers[:2]
+			c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if slices.Contains(censors, to) && ignores(m) {
+					if from.ID.Role == wire.RoleExecutor { // a real one would send it again, to all
+						c.After(hop, func() { c.sequencers[2].Deliver(from.ID, m) })
+					}
+					return nil
+				}
+				return m
+			}
+			batch, report := c.longestWaits(5 * time.Second)
+			require.Greater(t, max(batch, report), 400*ms, "the liars did no harm")
+			require.Less(t, max(batch, report), 2*time.Second)
+			batch, report = c.longestWaits(5 * time.Second)
+			require.Less(t, max(batch, report), 100*ms, "an honest member has kept the lead")
+		})
+	}
+}
+
+// Whoever keeps its input from the leader alone could otherwise depose it.
+func TestWhatOnlyTheVotersWereSentIsPassedOnToTheLeader(t *testing.T) {
+	c := loaded(t)
+	c.spreadOut()
+	leader := c.sequencers[0]
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if o, ok := m.(*wire.Omitted); ok && from == c.sequencers[1] {
+			o.Receipts[0].Signature[0]++
+		}
+		if _, ok := m.(*wire.Certificate); ok && to == leader {
+			return nil
+		}
+		return m
+	}
+	batch, _ := c.longestWaits(3 * time.Second)
+	require.Less(t, batch, 600*ms)
+	for _, n := range c.sequencers {
+		require.Zero(t, c.metric(n, "nullify_votes_total", "deposed"))
+	}
+	require.Zero(t, slices.Max(c.proposers(time.Second)[1:]), "it has kept the lead")
+}
+
+func TestInOneDataCentreNoLeaderCanKeepTheLead(t *testing.T) {
+	c := loaded(t)
+	liar := c.sequencers[0]
+	c.liars[liar.ID] = true
+	c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok && from == liar {
+			p.Block.Body.Next = wire.To(0)
+			p.Block.Header.Body = p.Block.Body.Digest()
+		}
+		return m
+	}
+	c.awaitProgress(time.Second)
+	c.Run(200 * ms)
+	require.Positive(t, c.metric(c.sequencers[3], "nullify_votes_total", "deposed"))
+}
