@@ -38,6 +38,7 @@ func (b *Bundles) Observe(parent *State, block *wire.Block) (ended, last []wire.
 		}
 		b.groups[0], b.groups = nil, b.groups[1:]
 	}
+	b.groupOf(parent) // for its time
 	reports := block.Body.Reports
 	for i := range reports {
 		for j := range reports[i].Verdicts {
@@ -112,16 +113,18 @@ func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
 //
 // A call's patience, a bundle's deadline and its turns to withdraw count slots, and a train has several. So once a bundle has been open for a
 // third of the patience, slots slow down until each since its start has had a whole interval. They have caught up by the
-// time that the first call which waits for the bundle runs out of patience.
+// time that the first call which waits for the bundle runs out of patience. They do the same for a chain that is late with a
+// report, before it counts as lagging.
 func (b *Bundles) Gap(s *State) time.Duration {
 	params, gap := s.registry.Params, s.LeastGap()
 	interval, quick := params.SlotInterval(), max(params.Patience/UsualTrain, 2*UsualTrain)
+	late := s.lateFor()
 	for _, g := range b.groups {
 		if g.slot+quick > s.Slot {
 			break
 		}
 		age := s.Slot + 1 - g.slot
-		if age > params.Deadline || !g.waits(s) {
+		if age > params.Deadline || (!g.waits(s) && !slices.Contains(late, g.slot)) {
 			continue
 		}
 		owed := time.Duration(age) * interval
