@@ -29,7 +29,7 @@ func (e *Engine) refuses(c *candidate) bool {
 
 // succession is for this node's block in a view.
 func (e *Engine) succession(view wire.View, parent *candidate) wire.Succession {
-	if next := e.pace.successor(view); next != e.pace.leaders.of(view+1) && !parent.state.Outdated() {
+	if next := e.pace.successor(view); next != e.pace.leaders.of(view+1) && parent.state.Registry().Rules().Since6() {
 		return wire.To(next)
 	}
 	return wire.InTurn

@@ -45,7 +45,7 @@ func (e *Engine) followAbandon(p *poll, b wire.Ballot) {
 }
 
 func (e *Engine) abandon(b wire.Ballot) {
-	if !e.Final().Outdated() && e.signsIn(b.View) && e.mayCast(b) {
+	if e.Final().Registry().Rules().Since6() && e.signsIn(b.View) && e.mayCast(b) {
 		e.metrics.nullified.WithLabelValues("spent").Inc()
 		e.cast(b)
 	}
