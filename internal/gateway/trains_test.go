@@ -167,3 +167,75 @@ func TestAnOpenBundleGetsAWholeIntervalForEachSlot(t *testing.T) {
 		require.GreaterOrEqual(t, times[opened+slots].Sub(times[opened]), time.Duration(slots)*params.SlotInterval(), "%d slots", slots)
 	}
 }
+
+func TestEachHintedBatchHasItsSignersListedOnce(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	l := w.logTrains()
+	w.commits(time.Second, w.stream(500*time.Millisecond, 2*time.Millisecond, add(1), add(2))...)
+	w.Run(time.Second)
+	unlisted, hinted := map[sig.Hash]wire.Slot{}, 0
+	for _, view := range slices.Sorted(maps.Keys(l.blocks)) {
+		block := &l.blocks[view].Block
+		for _, listing := range block.Body.SignerLists {
+			require.Equal(t, unlisted[listing.Root], listing.Slot)
+			require.Len(t, listing.Signers, w.Network.Group(0).Quorum)
+			delete(unlisted, listing.Root)
+		}
+		for _, batch := range block.Body.Batches {
+			if len(batch.Signers) == 0 {
+				unlisted[batch.Header.Root()], hinted = block.Header.Slot, hinted+1
+			}
+		}
+	}
+	require.Greater(t, hinted, 20)
+	require.Empty(t, unlisted)
+}
+
+func TestNoVoteIsCastForAFalseListOfSigners(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	forged := map[sig.Hash]bool{}
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if body := &m.Block.Body; from.ID.Index == 1 && len(body.SignerLists) > 0 {
+				body.SignerLists[0].Root[0]++
+				m.Block.Header.Body = body.Digest()
+				forged[m.Block.Header.Hash()] = true
+			}
+		case *wire.Vote:
+			require.False(t, forged[m.Ballot.Block])
+		case *wire.ProposedSlice:
+			require.False(t, forged[m.Header.Hash()])
+		}
+		return m
+	}
+	w.commits(2*time.Second, w.stream(500*time.Millisecond, 2*time.Millisecond, add(1), add(2))...)
+	require.NotEmpty(t, forged)
+}
+
+// It has signed for hinted batches since its backup, which only the later lists can tell it.
+func TestTheListsOfSignersShowAStorageNodeThatItsDiskIsOld(t *testing.T) {
+	t.Parallel()
+	for name, old := range map[string]bool{"old": true, "only down": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, shippedSlots)
+			n := w.Node(w.Network.Storage().Nodes[0])
+			w.commits(time.Second, w.stream(100*time.Millisecond, 2*time.Millisecond, add(1))...)
+			backup := n.Backup()
+			if !old {
+				n.Kill()
+			}
+			w.commits(time.Second, w.stream(300*time.Millisecond, 2*time.Millisecond, add(1))...)
+			w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+				if _, repairs := m.(*wire.Shards); repairs {
+					return nil
+				}
+				return m
+			}
+			n.Rewind(backup)
+			require.NoError(t, n.Start())
+			w.Run(3 * time.Second)
+			require.Equal(t, old, w.metricOf(n.ID, "storage_lost_batches") > 0)
+		})
+	}
+}

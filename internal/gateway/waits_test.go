@@ -125,18 +125,13 @@ func TestWaitsOfMixedTrafficAcrossRegions(t *testing.T) {
 func TestWaitsOfMixedTrafficWhileTheLeadersRegionIsLost(t *testing.T) {
 	skipIfShort(t)
 	w := newFourGateways(t)
-	w.mix(time.Second, 0, 2, 3)
-	w.Watch = func(from *sim.Node, m wire.Message) {
-		if _, ok := m.(*wire.Proposal); ok && region(from.ID) == 1 {
-			w.Watch = nil
-			w.After(hop, func() {
-				for _, n := range w.Nodes() {
-					n.Isolated = region(n.ID) == 1
-				}
-			})
+	w.mix(time.Second, 1, 2, 3)
+	w.After(time.Second, func() {
+		for _, n := range w.Nodes() {
+			n.Isolated = region(n.ID) == 0
 		}
-	}
-	w.requireWaits(w.mix(5*time.Second, 0, 2, 3), 4*hop)
+	})
+	w.requireWaits(w.mix(5*time.Second, 1, 2, 3), 4*hop)
 	require.Positive(t, w.Harm.Lost)
 }
 

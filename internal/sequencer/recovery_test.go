@@ -91,7 +91,7 @@ func TestFiveResumeAfterLoggingNullify(t *testing.T) {
 	c.sequencers[5].Kill()
 	c.sequencers[6].Kill()
 	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if v, ok := m.(*wire.Vote); ok && v.Ballot.View == view {
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.View >= view { // a later view's would end it too
 			return nil
 		}
 		return m

@@ -90,7 +90,7 @@ type debt struct {
 	slot     wire.Slot
 	root     sig.Hash
 	lost     bool
-	unlisted bool              // it was proposed on a hint, so the log does not say who signed for it
+	unlisted bool              // it was proposed on a hint, so its slot does not say who signed for it
 	header   *wire.BatchHeader // nil if repair has to ask for it
 	foreign  bool              // the archive may have a forged record of it, so only one on the disk is claimed
 }

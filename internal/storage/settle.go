@@ -103,8 +103,11 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 	}
 	n.repairs.pace.observe(n.follower.Stretch() > 0, k.checkpoint.owed() > 0, n.cfg.Now())
 	for _, d := range n.batchesIn(p) {
+		held := n.intake.recent[d.root] != nil && n.intake.recent[d.root].at != 0
+		// A disk that has lost one batch needs all the others too, so nothing is gained by asking who signed for those.
+		d.lost = d.lost || (d.unlisted && !held && n.standing.warned && n.mayHaveSigned(d))
 		n.peers.loaded, k.ordered = max(n.peers.loaded, d.slot), append(k.ordered, d)
-		if b := n.intake.recent[d.root]; b != nil && b.at != 0 {
+		if held {
 			continue
 		}
 		if d.lost {
@@ -112,7 +115,10 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 			n.lostReceipt(d.slot)
 		} else if n.mayHaveSigned(d) {
 			n.standing.missedTo = max(n.standing.missedTo, d.slot)
-			n.standing.unsure = n.standing.unsure || (d.unlisted && n.mayBeEmptied(d.slot))
+			if d.unlisted && n.mayBeEmptied(d.slot) {
+				n.standing.unsure = true
+				n.inquire(d)
+			}
 		}
 	}
 	n.judge()

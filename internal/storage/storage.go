@@ -73,6 +73,7 @@ type Node struct {
 	gathering   gathering
 	books       books
 	standing    standing
+	inquiries   inquiries
 	server      server
 	recalls     recalls
 	repairs     repairs
@@ -220,6 +221,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.cfg.Send(&wire.Head{Slot: n.reached(), Clock: wire.TimeOf(n.cfg.Clocks().Wall), Signs: n.standing.signing && !n.diskHung()}, from)
 	case *wire.Holdings:
 		n.hearHoldings(from, m)
+	case *wire.History:
+		n.hearSignerLists(m)
 	case *wire.OpenBatches:
 		n.hearGateway(from, m)
 	}
@@ -259,6 +262,7 @@ func (n *Node) tick() {
 	copy(n.heads[1:], n.heads[:])
 	n.heads[0] = n.follower.Head()
 	n.askNewest()
+	n.askSignerLists()
 	n.seekReach()
 	n.pace()
 	n.watchRound()

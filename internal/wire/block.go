@@ -17,6 +17,14 @@ type CertifiedBatch struct {
 	Signers []uint8 // the storage nodes in its certificate, or none if it was proposed on a hint
 }
 
+// SignerList names the storage nodes in the certificate of a batch that an earlier block has ordered on a hint.
+type SignerList struct {
+	Slot    Slot // of that block
+	Group   uint8
+	Root    sig.Hash
+	Signers []uint8 // ascending
+}
+
 // Body is what a block orders. It leaves out the signatures that let it in, since the quorum that notarized the
 // block vouches for them.
 type Body struct {
@@ -29,6 +37,8 @@ type Body struct {
 	Base sig.Hash
 	// Packs, from version 6 on, have their signatures, which the rules check. No slice shows them.
 	Packs []OrderedPack
+	// SignerLists are also from version 6 on, and in no slice.
+	SignerLists []SignerList
 }
 
 // Succession says who leads the view that directly follows a block's, if it builds on that block.
@@ -75,7 +85,7 @@ func (b *Body) Code(c *codec.Coder) {
 	codec.List(c, &b.Nonces, MaxMembers)
 	codec.List(c, &b.Changes, MaxBlockChanges)
 	// Flags beside Next say which later fields follow, so that a body without them has the bytes that it had before version 4.
-	const hasBase, hasPacks uint8 = 64, 32
+	const hasBase, hasPacks, hasSignerLists uint8 = 64, 32, 16
 	flagged := uint8(min(b.Next, named))
 	if b.Base != (sig.Hash{}) {
 		flagged |= hasBase
@@ -83,10 +93,13 @@ func (b *Body) Code(c *codec.Coder) {
 	if len(b.Packs) > 0 {
 		flagged |= hasPacks
 	}
-	if codec.Uint(c, &flagged); c.Decoding() {
-		b.Base, b.Packs = sig.Hash{}, nil
+	if len(b.SignerLists) > 0 {
+		flagged |= hasSignerLists
 	}
-	b.Next.code(c, Succession(flagged&^(hasBase|hasPacks)))
+	if codec.Uint(c, &flagged); c.Decoding() {
+		b.Base, b.Packs, b.SignerLists = sig.Hash{}, nil, nil
+	}
+	b.Next.code(c, Succession(flagged&^(hasBase|hasPacks|hasSignerLists)))
 	if flagged&hasBase != 0 {
 		if b.Base.Code(c); b.Base == (sig.Hash{}) {
 			c.Fail("the base is zero")
@@ -97,6 +110,19 @@ func (b *Body) Code(c *codec.Coder) {
 			c.Fail("the list of packs is empty")
 		}
 	}
+	if flagged&hasSignerLists != 0 {
+		if codec.List(c, &b.SignerLists, MaxBlockBatches); len(b.SignerLists) == 0 {
+			c.Fail("there are no lists of signers")
+		}
+	}
+}
+
+// Code implements codec.Value.
+func (l *SignerList) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Slot)
+	codec.Uint(c, &l.Group)
+	l.Root.Code(c)
+	codec.Uints(c, &l.Signers, MaxMembers)
 }
 
 // code takes the kind, which has been coded with the flags.
