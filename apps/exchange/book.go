@@ -137,8 +137,11 @@ func (m *market) store(ctx *app.Context, side Side, index int, p page, padded bo
 // addPage puts a new page before the one at index.
 func (m *market) addPage(ctx *app.Context, side Side, index int, p page) {
 	m.NextPage++
-	bound := side.rank(p.read().price(p.read().count() - 1))
-	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, m.NextPage), uint32(bound))
+	id, bound := m.NextPage, side.rank(p.read().price(p.read().count()-1))
+	if index < m.Pages[side].count() && !quirk.Of(ctx).UnfilteredPages {
+		id = m.filteredID(&ctx.View, p.read())
+	}
+	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, id), uint32(bound))
 	m.Pages[side] = m.Pages[side].with(index, index, entry)
 	m.store(ctx, side, index, p, !quirk.Of(ctx).NoPadding)
 	m.save(ctx)
@@ -195,8 +198,11 @@ func (o resting) refund(ctx *app.Context) error {
 
 // withdraw removes the signer's oldest order with this price and id, and returns the lots that were left of it.
 func (m *market) withdraw(ctx *app.Context, side Side, price int64, id uint64) (int64, error) {
-	pages, rank := m.Pages[side], side.rank(price)
+	pages, rank, bits := m.Pages[side], side.rank(price), filterOf(ctx.Signer(), id)
 	for index := pages.from(rank); index < pages.count(); index++ {
+		if pages.lacks(index, rank, bits) {
+			continue
+		}
 		p, padded := m.load(&ctx.View, side, index)
 		for i := range p.count() {
 			if p.price(i) != price {

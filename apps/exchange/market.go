@@ -9,7 +9,7 @@ import (
 )
 
 // market is all that every order reads. It is written only when the mark moves or a page comes or goes.
-// It is stored as the operator, the mark and the newest page's id in 8 bytes each, the session and the length of the
+// It is stored as the operator, the mark and the number of pages ever made in 8 bytes each, the session and the length of the
 // bids' directory in 4 each, and then both directories.
 type market struct {
 	ID       uint8
