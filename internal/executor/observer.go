@@ -194,4 +194,5 @@ func (*seatless) beginTurn(time.Time) ingest.Mode       { return ingest.Ordered 
 func (*seatless) afterSlots(time.Time) time.Time        { return time.Time{} }
 func (*seatless) resting() bool                         { return false }
 func (*seatless) stalled() bool                         { return false }
+func (*seatless) handOver()                             {}
 func (*seatless) close() error                          { return nil }

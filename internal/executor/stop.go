@@ -16,6 +16,7 @@ type cleanStop struct {
 func (r *replicator) Settle(settled func()) {
 	if r.stop.begun, r.stop.settled = true, settled; r.running() {
 		r.checkpointer.ForgetRefusal()
+		r.signer.handOver()
 	}
 }
 

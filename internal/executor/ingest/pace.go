@@ -1,0 +1,72 @@
+package ingest
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A slot is no backlog until it is backlogAge old.
+	backlogAge = 500 * time.Millisecond
+	// In each paceStep the window takes as much of a backlog as the log has made in some multiple of that time. The multiple
+	// starts at leastSpeed, and doubles about once a second until the machine is crowded.
+	paceStep                    = 100 * time.Millisecond
+	leastSpeed, speedUp         = 2.0, 1.07
+	mostSpeed           float64 = 1 << 16
+)
+
+// pace holds back a replica that catches up while its peers serve the chain. Nobody waits for it, and those that return together, as
+// from a zone's outage, would otherwise take the processors and the storage nodes from those that serve.
+//
+// Only the log says that the peers serve: it has admitted their reports since this process began, and still does. Without that,
+// as after a crash of all, nothing is held back.
+type pace struct {
+	cfg     node.Config
+	started time.Time
+
+	// Of the delivered slices, by the local clock:
+	reported           wire.Slot // the chain's newest report is of this slot
+	reportedAt, workAt time.Time // when that was admitted, and the newest batch ordered
+
+	speed   float64
+	through time.Time // the present step takes the slots up to this time
+	next    time.Time // when it ends
+}
+
+func (p *pace) delivered(slice *wire.Slice, happened time.Time) {
+	if len(slice.Batches) > 0 {
+		p.workAt = happened
+	}
+	for i := range slice.Reports {
+		if r := &slice.Reports[i]; r.MadeBy(p.cfg.Self.Chain) {
+			p.reported, p.reportedAt = r.Slot, happened
+		}
+	}
+}
+
+// applies reports whether a slot is part of a backlog that nobody waits for. An observer's readers wait for all of its slots.
+func (p *pace) applies(s *slot, now time.Time) bool {
+	params := p.cfg.Network.Params
+	return s.Slot <= p.reported && now.Sub(s.happened) > backlogAge && p.reportedAt.After(p.started) &&
+		p.workAt.Sub(p.reportedAt) < time.Duration(params.Patience)*params.SlotInterval() && !p.cfg.Observes()
+}
+
+// holds reports whether a slot must wait for the next step. A clock that was set back ends the wait.
+func (p *pace) holds(s *slot, now time.Time) bool {
+	return p.applies(s, now) && s.happened.After(p.through) && now.Before(p.next) && p.next.Sub(now) <= paceStep
+}
+
+// take is told of each slot that enters the window.
+func (p *pace) take(s *slot, now time.Time) {
+	switch {
+	case !p.applies(s, now):
+		p.speed = 0
+	case s.happened.After(p.through):
+		if p.speed = min(max(p.speed*speedUp, leastSpeed), mostSpeed); p.cfg.Crowded() {
+			p.speed = leastSpeed
+		}
+		p.through, p.next = s.happened.Add(time.Duration(p.speed*float64(paceStep))), now.Add(paceStep)
+	}
+}
