@@ -19,7 +19,7 @@ func TestACatchUpIsPacedOnlyWhileThePeersServe(t *testing.T) {
 		least, most       time.Duration
 	}{
 		"on a crowded machine": {true, false, 2500 * time.Millisecond, away},
-		"with time to spare":   {false, false, time.Second, 2 * time.Second},
+		"with time to spare":   {false, false, 500 * time.Millisecond, 1500 * time.Millisecond},
 		"a peer dies":          {true, true, 0, 1200 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,9 +11,9 @@ const (
 	// A slot is no backlog until it is backlogAge old.
 	backlogAge = 500 * time.Millisecond
 	// In each paceStep the window takes as much of a backlog as the log has made in some multiple of that time. The multiple
-	// starts at leastSpeed, and doubles about once a second until the machine is crowded.
+	// starts at leastSpeed, grows while the machine has time to spare, and starts anew once it is crowded.
 	paceStep                    = 100 * time.Millisecond
-	leastSpeed, speedUp         = 2.0, 1.07
+	leastSpeed, speedUp         = 2.0, 1.3
 	mostSpeed           float64 = 1 << 16
 )
 
@@ -64,8 +64,10 @@ func (p *pace) take(s *slot, now time.Time) {
 	case !p.applies(s, now):
 		p.speed = 0
 	case s.happened.After(p.through):
-		if p.speed = min(max(p.speed*speedUp, leastSpeed), mostSpeed); p.cfg.Crowded() {
+		if p.speed == 0 || p.cfg.Crowded() {
 			p.speed = leastSpeed
+		} else if p.cfg.Spare() {
+			p.speed = min(p.speed*speedUp, mostSpeed)
 		}
 		p.through, p.next = s.happened.Add(time.Duration(p.speed*float64(paceStep))), now.Add(paceStep)
 	}
