@@ -83,20 +83,21 @@ type Application struct {
 
 // program is what an author declares. It is the same under all rules.
 type program struct {
-	under       [wire.NewestRules]Application
-	description Description
-	genesis     func(*Context, []byte) error
-	migration   []MigrationStep
-	repair      Machine
-	calls       map[string]binder
-	replayed    [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
-	queries     map[string]binder
-	steady      map[string]steadyQuery
-	onGas       map[string]bool // the calls that are a GasCall
-	scheduled   map[string]binder
-	lapse       binder          // the scheduled call that ends an errand
-	runs        map[string]bool // the packages that declare its calls, its queries or its genesis
-	reserved    []reservation
+	under            [wire.NewestRules]Application
+	description      Description
+	genesis          func(*Context, []byte) error
+	migration        []MigrationStep
+	repair           Machine
+	calls            map[string]binder
+	replayed         [wire.NewestRules]map[string]binder // other calls, by the last version of the rules that has them
+	queries          map[string]binder
+	steady           map[string]steadyQuery
+	onGas            map[string]bool // the calls that are a GasCall
+	scheduled        map[string]binder
+	lapse            binder          // the scheduled call that ends an errand
+	setUnlimitedKeys binder          // SetKeysCall under earlier rules
+	runs             map[string]bool // the packages that declare its calls, its queries or its genesis
+	reserved         []reservation
 
 	absent        map[string]wire.Rules // calls, with the last version of the rules that lacks them
 	absentThrough wire.Rules            // the same for what is being declared

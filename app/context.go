@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/harborline/internal/authority"
 	"harborline.example/harborline/internal/errand"
 	"harborline.example/harborline/internal/quirk"
 	"harborline.example/harborline/internal/slab"
@@ -153,6 +154,7 @@ type Context struct {
 	signer    Account
 	key       Account
 	session   bool
+	limited   bool  // as Invocation.Limited
 	trial     bool  // it is a dry run, which has no header
 	straddles bool  // as Invocation.Straddles
 	depth     uint8 // of the errand that is being carried, or 0
@@ -172,6 +174,8 @@ type Context struct {
 
 	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running
 	claimed, claimedEarlier uint64
+
+	payee authority.Payee // inside PayTo
 
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }

@@ -97,7 +97,7 @@ func (e *carrying) begin(ctx *Context) (own int, _ error) {
 		return own, ErrMessages.Withf("the errand's home does not vouch for it")
 	}
 	ctx.Emit(errand.EventDone, done)
-	ctx.signer, ctx.key, ctx.session, ctx.depth = done.Party, Account{}, false, e.Depth
+	ctx.signer, ctx.key, ctx.session, ctx.limited, ctx.depth = done.Party, Account{}, false, false, e.Depth
 	return own, nil
 }
 

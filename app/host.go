@@ -48,6 +48,7 @@ type Invocation struct {
 	Signer    Account
 	Key       Account   // that acts for the Signer, or zero for its first. The host has judged its authority
 	Session   bool      // the Key is a session's, and spends its allowance
+	Limited   bool      // that session has payees or a period
 	Messages  []Message // all of the header's
 	Chains    []ChainID // of a bundle's legs, in order; nil for a transaction
 	Decider   ChainID
@@ -116,7 +117,9 @@ func (a *Application) decodeCall(name string, args []byte, limit int) *Decoded {
 		return &Decoded{err: ErrUnknownMethod}
 	}
 	bind, mode := a.callsInForce()[name], jsonMode(quirks)
-	if bind == nil && strings.HasPrefix(name, scheduledMark) {
+	if quirks.UnlimitedSessions && name == SetKeysCall && bind != nil {
+		bind = a.setUnlimitedKeys
+	} else if bind == nil && strings.HasPrefix(name, scheduledMark) {
 		bind, mode = a.scheduled[name[len(scheduledMark):]], scheduledMode(quirks, args)
 		if name == ScheduledMethod(errand.Lapse) && !quirks.NoErrands {
 			bind = a.lapse
@@ -207,7 +210,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 			capsKeys: in.CapsKeys, inherits: in.Inherits,
 		},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, chains: in.Chains, decider: in.Decider, ration: in.Ration,
-		straddles: in.Straddles,
+		straddles: in.Straddles, limited: in.Limited,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)

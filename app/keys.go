@@ -42,7 +42,7 @@ const (
 	RecoveryKey Role = "recovery"
 )
 
-var roles = []Role{authority.Owner: OwnerKey, authority.Session: SessionKey, authority.Recovery: RecoveryKey}
+var roles = []Role{authority.Owner: OwnerKey, authority.Session: SessionKey, authority.Recovery: RecoveryKey, authority.LimitedSession: SessionKey}
 
 // Grant lets a key act for an account on one chain.
 type Grant struct {
@@ -53,6 +53,8 @@ type Grant struct {
 	Spend   uint64   `json:"spend,omitempty" doc:"how much a session may yet take from the account's counters, such as its balance"`
 	// SpendAssets are caps of their own. A session can spend nothing of an asset that is not listed.
 	SpendAssets map[string]uint64 `json:"spend_assets,omitempty" doc:"the same for each of up to 8 assets, by its name"`
+	Payees      []Payee           `json:"payees,omitempty" doc:"up to 16; with any, a session can spend only by paying them"`
+	Period      int64             `json:"period,omitempty" doc:"in seconds from the grant; with one, a session's caps are for each period"`
 }
 
 // KeyChange changes the keys of a leg's account. It removes first, and then adds.
@@ -83,6 +85,9 @@ func (p *program) declareKeys(in *Description) {
 	declare(origin{}, p.calls, &in.Calls, SetKeysCall, "Changes the keys that may act for the account.", setKeys)
 	declare(origin{}, p.queries, &in.Queries, KeysQuery, "Lists the keys that may act for an account.", listKeys)
 	declare(origin{}, p.queries, &new(Description).Queries, authority.RetirementsQuery, "Counts the retired first keys.", countRetirements)
+	apart := map[string]binder{}
+	declare(origin{}, apart, new([]Method), SetKeysCall, "", setUnlimitedKeys)
+	p.setUnlimitedKeys = apart[SetKeysCall]
 	declare(origin{}, p.calls, &new(Description).Calls, authority.Inherit, "Gives accounts the keys of an older chain.", takeBequest)
 }
 
@@ -104,7 +109,7 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 	list := []Grant{}
 	for _, g := range v.keysOf(h.Account).Grants {
 		shown := Grant{Key: g.Key, Role: roles[g.Role], Expires: int64(g.Expires)}
-		if g.Role == authority.Session {
+		if g.Role.IsSession() {
 			shown.Methods = strings.Split(string(g.Methods[:len(g.Methods)-1]), "\x00")
 		}
 		if g.Spends {
@@ -115,6 +120,9 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 		}
 		for _, asset := range g.Assets {
 			shown.SpendAssets[string(asset)], _ = DecodeCounter(v.getOwn(authority.AssetAllowanceKey(h.Account, g.Key, asset)))
+		}
+		if g.Role == authority.LimitedSession {
+			v.showLimits(h.Account, &shown)
 		}
 		if !g.Expired(v.time) {
 			list = append(list, shown)
@@ -175,7 +183,7 @@ type keyEdit struct {
 func (e *keyEdit) remove(matches func(authority.Grant) bool) (count int) {
 	for _, g := range e.Grants {
 		if matches(g) {
-			if count++; g.Spends || len(g.Assets) > 0 {
+			if count++; g.Spends || len(g.Assets) > 0 || g.Role == authority.LimitedSession {
 				g.Methods = nil
 				e.Ended = append(e.Ended, g)
 			}
@@ -190,7 +198,7 @@ func (e *keyEdit) add(g Grant) error {
 	switch {
 	case g.Key == Account{} || role <= 0:
 		return ErrBadArguments.Withf("a grant needs a key, and the role owner, session or recovery")
-	case g.Role != SessionKey && (len(g.Methods) > 0 || g.Expires != 0 || g.Spend != 0 || len(g.SpendAssets) > 0):
+	case g.Role != SessionKey && (len(g.Methods) > 0 || g.Expires != 0 || g.Spend != 0 || len(g.SpendAssets)+len(g.Payees) > 0 || g.Period != 0):
 		return ErrBadArguments.Withf("only a session has methods, an end and a cap")
 	}
 	e.remove(func(old authority.Grant) bool { return old.Key == g.Key })
@@ -217,8 +225,15 @@ func (e *keyEdit) addSession(g Grant) error {
 	case len(assets) > authority.MaxAssets || slices.ContainsFunc(assets, func(a string) bool { return a == "" || len(a) > wire.MaxNameBytes }):
 		return ErrBadArguments.Withf("a session has caps for at most %d assets, each with a name of 1 to %d bytes", authority.MaxAssets, wire.MaxNameBytes)
 	}
+	limits, err := ctx.limitsOf(&g, assets)
+	if err != nil {
+		return err
+	}
 	e.remove(func(old authority.Grant) bool { return old.Expired(ctx.time) })
 	for _, old := range e.Ended {
+		if old.Role == authority.LimitedSession {
+			ctx.host.Set(authority.LimitsKey(ctx.signer, old.Key), nil)
+		}
 		if old.Spends {
 			ctx.host.Set(authority.AllowanceKey(ctx.signer, old.Key), nil)
 		}
@@ -226,18 +241,16 @@ func (e *keyEdit) addSession(g Grant) error {
 			ctx.host.Set(authority.AssetAllowanceKey(ctx.signer, old.Key, asset), nil)
 		}
 	}
-	var capped []authority.Asset
+	granted := authority.Grant{
+		Key: g.Key, Role: authority.Session, Methods: []byte(strings.Join(g.Methods, "\x00") + "\x00"), Expires: uint64(g.Expires), Spends: g.Spend > 0,
+	}
 	for _, name := range assets {
-		capped = append(capped, authority.Asset(name))
-		ctx.host.Set(authority.AssetAllowanceKey(ctx.signer, g.Key, authority.Asset(name)), EncodeCounter(g.SpendAssets[name]))
+		granted.Assets = append(granted.Assets, authority.Asset(name))
 	}
-	if g.Spend > 0 {
-		ctx.host.Set(authority.AllowanceKey(ctx.signer, g.Key), EncodeCounter(g.Spend))
+	if ctx.setAllowances(g.Key, &limits); g.Period > 0 || len(g.Payees) > 0 {
+		ctx.storeLimits(&granted, &limits)
 	}
-	e.Ended, e.Grants = nil, append(e.Grants, authority.Grant{
-		Key: g.Key, Role: authority.Session, Methods: []byte(strings.Join(g.Methods, "\x00") + "\x00"),
-		Expires: uint64(g.Expires), Spends: g.Spend > 0, Assets: capped,
-	})
+	e.Ended, e.Grants = nil, append(e.Grants, granted)
 	return nil
 }
 
@@ -255,7 +268,7 @@ func (e *keyEdit) keepRoomForOwner() {
 // that a thief has left nor a full state keep it from replacing a key.
 func (e *keyEdit) store(account Account, before *authority.Entry, small bool) error {
 	ctx := e.ctx
-	if !slices.ContainsFunc(e.Grants, func(g authority.Grant) bool { return g.Role != authority.Session }) {
+	if !slices.ContainsFunc(e.Grants, func(g authority.Grant) bool { return !g.Role.IsSession() }) {
 		return ErrBadArguments.Withf("the account must keep an owner or a recovery key")
 	} else if len(e.Grants) > authority.MaxKeys {
 		return errManyKeys
@@ -289,44 +302,4 @@ func (c *Context) Key() Account {
 		return c.signer
 	}
 	return c.key
-}
-
-// spend follows a session's change of a counter. If it takes from one whose key has the account in it, its allowance falls too.
-func (c *Context) spend(key string, a Amount, sign int64) {
-	if sign < 0 && strings.Contains(key, string(c.signer[:])) {
-		c.lowerAllowance(authority.AllowanceKey(c.signer, c.Key()), a)
-	}
-}
-
-// CountSpending counts value that the signer's account gives up other than by a Take, as from a table, against a session's cap.
-// Past the cap the call ends with ErrOverCap. It does nothing if another kind of key has signed.
-func (c *Context) CountSpending(amount uint64) {
-	if c.session && amount > 0 {
-		c.lowerAllowance(authority.AllowanceKey(c.signer, c.Key()), Fixed(amount))
-	}
-}
-
-// CountSpendingOf is CountSpending against the session's cap for an asset, by the name that Grant.SpendAssets has for it.
-func (c *Context) CountSpendingOf(asset string, amount Amount) {
-	if c.session && amount.Max() > 0 {
-		c.lowerAllowance(authority.AssetAllowanceKey(c.signer, c.Key(), authority.Asset(asset)), amount)
-	}
-}
-
-// TakeUncapped is a Take that does not count against a session's cap. It is for counters that hold no value, such as a debt, and for
-// value that stays with its account.
-func (c Counters[K]) TakeUncapped(ctx *Context, key K, amount uint64) error {
-	return c.TakeAmountUncapped(ctx, key, Fixed(amount))
-}
-
-// TakeAmountUncapped is TakeUncapped for an Amount.
-func (c Counters[K]) TakeAmountUncapped(ctx *Context, key K, a Amount) error {
-	return ctx.changeUncapped(c.keyIn(&ctx.View, key), a, -1, ErrInsufficient)
-}
-
-func (c *Context) lowerAllowance(allowance string, a Amount) {
-	c.burn(FuelPerAccess + len(allowance))
-	if c.move(allowance, a, -1, ErrOverCap) != nil {
-		c.stop(ErrOverCap) // so that no application calls it a low balance
-	}
 }

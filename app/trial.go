@@ -94,7 +94,7 @@ func (a *Application) try(view *View, t Trial) (Tried, error) {
 	host := &holdRecorder{Host: view.host, account: string(account[:])}
 	ctx := newContext(host, Invocation{
 		Chain: view.chain, Time: view.time, EVM: view.evm, Earlier: view.earlier, CapsKeys: view.capsKeys,
-		Signer: account, Key: t.Signer, Session: role == authority.Session,
+		Signer: account, Key: t.Signer, Session: role.IsSession(), Limited: role == authority.LimitedSession,
 	}, MaxFuel)
 	if ctx.trial = true; t.Decides {
 		ctx.decider = view.chain

@@ -88,13 +88,13 @@ func (a Asset) Move(ctx *app.Context, from, to app.Account, amount app.Amount) e
 		return err
 	}
 	if a.isUnit(ctx) {
-		if Balances.TakeAmount(ctx, from, amount) != nil {
+		if ctx.PayTo(ctx.Chain(), to, func() error { return Balances.TakeAmount(ctx, from, amount) }) != nil {
 			return a.tooLittle(amount)
 		}
 		ctx.EmitUnlessZero(amount, EventAssetTransfer, assetTransfer{a, from, to, amount})
 		return Balances.AddAmount(ctx, to, amount)
 	}
-	if err := a.spend(ctx, from, amount); err != nil {
+	if err := ctx.PayTo(ctx.Chain(), to, func() error { return a.spend(ctx, from, amount) }); err != nil {
 		return err
 	}
 	ctx.EmitUnlessZero(amount, EventAssetTransfer, assetTransfer{a, from, to, amount})
@@ -146,7 +146,7 @@ func (a Asset) depart(ctx *app.Context, to app.ChainID, n note, amount app.Amoun
 	if err != nil {
 		return err
 	}
-	if err := a.spend(ctx, ctx.Signer(), amount); err != nil {
+	if err := ctx.PayTo(to, n.To, func() error { return a.spend(ctx, ctx.Signer(), amount) }); err != nil {
 		return err
 	}
 	ctx.EmitUnlessZero(amount, EventAssetSend, assetMove{a, to, n.To, amount})

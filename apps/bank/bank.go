@@ -135,7 +135,7 @@ func balanceIn(ctx *app.Context, asset Asset) uint64 {
 
 // lock names the asset in the note, if the chain's unit is one.
 func lock(ctx *app.Context, to app.ChainID, n *note, amount app.Amount) error {
-	if err := SpendAmount(ctx, amount); err != nil {
+	if err := ctx.PayTo(to, n.To, func() error { return SpendAmount(ctx, amount) }); err != nil {
 		return err
 	}
 	if err := reserve.AddAmount(ctx, app.None{}, amount); err != nil {
@@ -271,7 +271,7 @@ func Pay(ctx *app.Context, p Payment) error {
 	if err := CheckRecipient(p.To); err != nil {
 		return err
 	}
-	if err := Spend(ctx, p.Amount); err != nil {
+	if err := ctx.PayTo(ctx.Chain(), p.To, func() error { return Spend(ctx, p.Amount) }); err != nil {
 		return err
 	}
 	announcePayment(ctx, app.Fixed(p.Amount), EventTransfer, p)

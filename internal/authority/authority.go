@@ -73,10 +73,14 @@ type Role uint8
 
 // The roles.
 const (
-	Owner    Role = iota + 1 // any call
-	Session                  // some calls, for some time, and up to an allowance
-	Recovery                 // only SetKeys
+	Owner          Role = iota + 1 // any call
+	Session                        // some calls, for some time, and up to an allowance
+	Recovery                       // only SetKeys
+	LimitedSession                 // a Session with Limits
 )
+
+// IsSession reports whether the role is one of either kind.
+func (r Role) IsSession() bool { return r == Session || r == LimitedSession }
 
 // Grant is one key's part of an Entry.
 type Grant struct {
@@ -84,15 +88,16 @@ type Grant struct {
 	Role Role
 
 	// Of a session:
-	Methods []byte  // each followed by a zero byte
-	Expires uint64  // the first second since 1970 in which it does not count
-	Spends  bool    // it was given an allowance
-	Assets  []Asset // for which it has further allowances
+	Methods []byte   // each followed by a zero byte
+	Expires uint64   // the first second since 1970 in which it does not count
+	Spends  bool     // it was given an allowance
+	Assets  []Asset  // for which it has further allowances
+	Terms   sig.Hash // of a LimitedSession: the digest of its Limits as they were granted
 }
 
 // Expired reports whether a session has ended.
 func (g *Grant) Expired(now wire.Time) bool {
-	return g.Role == Session && uint64(now.Std().Unix()) >= g.Expires
+	return g.Role.IsSession() && uint64(now.Std().Unix()) >= g.Expires
 }
 
 func (g *Grant) lists(method string) bool {
@@ -136,7 +141,7 @@ func (e *Entry) Find(key sig.PublicKey) Grant {
 func (e *Entry) RevokedBy(after *Entry) (keys []sig.PublicKey) {
 	for _, g := range e.Grants {
 		next := after.Find(g.Key)
-		kept := next.Role == g.Role && next.Expires >= g.Expires
+		kept := next.Role == g.Role && next.Terms == g.Terms && next.Expires >= g.Expires
 		for method := range bytes.SplitSeq(g.Methods, []byte{0}) {
 			kept = kept && (len(method) == 0 || next.lists(string(method)))
 		}
@@ -157,7 +162,7 @@ func (e *Entry) Judge(key sig.PublicKey, calls []wire.LegCall, now wire.Time) (R
 		return 0, fmt.Errorf("the session ended at %s", time.Unix(int64(g.Expires), 0).UTC().Format(time.RFC3339))
 	}
 	for _, call := range calls {
-		if g.Role == Session && !g.lists(call.Method) {
+		if g.Role.IsSession() && !g.lists(call.Method) {
 			return 0, fmt.Errorf("the session may not call %+.20q", call.Method)
 		}
 		if g.Role == Recovery && call.Method != SetKeys {
@@ -177,10 +182,13 @@ func (e *Entry) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (g *Grant) Code(c *codec.Coder) {
 	g.Key.Code(c)
-	if codec.Uint(c, &g.Role); g.Role == Session {
+	if codec.Uint(c, &g.Role); g.Role.IsSession() {
 		c.Bytes(&g.Methods, wire.MaxSubmissionBytes)
 		codec.Uint(c, &g.Expires)
 		c.Bool(&g.Spends)
 		codec.List(c, &g.Assets, MaxAssets)
+	}
+	if g.Role == LimitedSession {
+		c.Fixed(g.Terms[:])
 	}
 }

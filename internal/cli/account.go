@@ -78,6 +78,12 @@ func (in *Invocation) writeKeys(w io.Writer, all []chainKeys) {
 				for _, asset := range slices.Sorted(maps.Keys(g.SpendAssets)) {
 					role += fmt.Sprintf(", %d of %s", g.SpendAssets[asset], asset)
 				}
+				if g.Period > 0 {
+					role += fmt.Sprintf(", anew every %v", time.Duration(g.Period)*time.Second)
+				}
+				for i, p := range g.Payees {
+					role += fmt.Sprintf("%s %s@%s", []string{", only to", " or"}[min(i, 1)], in.keys.nameOf(p.Account), chainName(in.client.Network(), p.Chain))
+				}
 				role += ", until " + time.Unix(g.Expires, 0).UTC().Format(time.RFC3339)
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", chain.Chain, in.keys.nameOf(g.Key), safe(role))
@@ -148,9 +154,20 @@ func accountAddCommand() *cobra.Command {
 	return cmd
 }
 
+// payee reads ACCOUNT or ACCOUNT@CHAIN.
+func (in *Invocation) payee(text string) (p app.Payee, err error) {
+	account, chain, elsewhere := strings.Cut(text, "@")
+	if p.Account, err = in.keys.account(account); err == nil && elsewhere {
+		p.Chain, err = in.chainID(chain)
+	}
+	return p, err
+}
+
 func accountSessionCommand() *cobra.Command {
 	grant, life := app.Grant{Role: app.SessionKey}, time.Duration(0)
 	var assets map[string]int64
+	var payees []string
+	var period time.Duration
 	cmd := changingKeys(&cobra.Command{
 		Use:     "session KEY --chains CHAINS --methods CALLS",
 		Short:   "Let a key make some calls for an account, for a while and up to a cap",
@@ -167,12 +184,24 @@ func accountSessionCommand() *cobra.Command {
 			}
 			grant.SpendAssets[asset] = uint64(most)
 		}
+		if grant.Period = int64(period / time.Second); period%time.Second != 0 || period < 0 || period > app.MaxSession {
+			return none, badInput("--every needs whole seconds, up to %v", app.MaxSession)
+		}
+		for _, text := range payees {
+			payee, err := in.payee(text)
+			if err != nil {
+				return none, err
+			}
+			grant.Payees = append(grant.Payees, payee)
+		}
 		grant.Key, grant.Expires = keys[0], client.Now(in.client.Network()).Add(life).Unix()
 		return app.KeyChange{Add: []app.Grant{grant}}, in.checkMethods(k.chains, grant.Methods)
 	})
 	cmd.Flags().StringSliceVar(&grant.Methods, "methods", nil, "the calls that it may make, with commas")
 	cmd.Flags().Uint64Var(&grant.Spend, "spend", 0, "the most that it may spend on each of the chains")
 	cmd.Flags().StringToInt64Var(&assets, "spend-asset", nil, "the same for assets, as usd@2=500, with commas")
+	cmd.Flags().DurationVar(&period, "every", 0, "make those caps for each period of this length")
+	cmd.Flags().StringSliceVar(&payees, "payees", nil, "the only accounts that it may pay, with commas; ACCOUNT@CHAIN is one on another chain")
 	cmd.Flags().DurationVar(&life, "for", time.Hour, "how long it lasts")
 	cmd.Flags().Lookup("chains").Usage = "the chains, with commas"
 	for _, name := range []string{"chains", "methods"} {

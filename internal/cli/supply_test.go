@@ -49,6 +49,12 @@ func assetSteps(u *user) {
 	u.run(exitAborted, "bundle usd.toml", "over_cap")
 	u.run(0, "account show gil --chains payments", "100 of usd@2")
 
+	u.run(exitBadInput, "account session carol --chains payments --methods transfer --every 10ms --from gil", "whole seconds")
+	u.run(0, "account session carol --chains payments --methods transfer --spend 9 --every 24h --payees alice,bob@cards --from gil")
+	u.run(exitAborted, "call payments transfer to=bob amount=1 --account gil --from carol", "not_payee")
+	u.run(0, "call payments transfer to=alice amount=1 --account gil --from carol")
+	u.run(0, "account show gil --chains payments", "spend 8 more, anew every 24h0m0s, only to alice@payments or bob@cards")
+
 	u.write("freeze.toml", `signer = "alice"
 		[[legs]]
 		chain = "payments"

@@ -43,7 +43,7 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Inherits: c.cfg.Inherits}
 	run.Chains, run.Decider, run.Straddles = it.chains, it.decider, it.place.Slot < c.cfg.Sixth && c.slot >= c.cfg.Sixth
 	if a := it.agent; a != nil {
-		run.Signer, run.Key, run.Session = a.account, a.key, a.role == authority.Session
+		run.Signer, run.Key, run.Session, run.Limited = a.account, a.key, a.role.IsSession(), a.role == authority.LimitedSession
 	}
 	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, DrillID: c.cfg.DrillEVMID, Block: in.block}
 	if sees != finalState { // a leg that has said yes must not fail for a version or a size that came since

@@ -1,8 +1,6 @@
 package resolve
 
-import (
-	"harborline.example/harborline/internal/authority"
-)
+import ()
 
 // Only a slice that is not empty tells the time, and any time may have passed since the last. So a call that a timer wakes, and whose
 // outcome depends on the time, waits until a report has brought that.
@@ -18,7 +16,7 @@ func (c *Chain) lacksTime(it *item, readTime bool) bool {
 	if c.toldTime || it.place.Slot == c.slot || it.changesKeys() || c.quirks().StaleTime {
 		return false
 	}
-	return readTime || it.actor().role == authority.Session
+	return readTime || it.actor().role.IsSession()
 }
 
 func (c *Chain) awaitTime(it *item) {

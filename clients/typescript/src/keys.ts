@@ -15,6 +15,10 @@ interface Session<Time> {
   spend?: number | bigint;
   /** The same for each of up to eight assets, as { "usd@2": 500 }. It can spend nothing of any other. */
   spend_assets?: Record<string, number | bigint>;
+  /** Up to 16. With any, it can spend only by paying them. One on another chain has that chain's number. */
+  payees?: { account: string; chain?: number }[];
+  /** In seconds from the grant. With one, its caps are for each period. */
+  period?: number;
 }
 
 /** An owner may make any call. A recovery key may only change keys, and only a recovery key can remove it. */
