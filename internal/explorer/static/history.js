@@ -1,5 +1,6 @@
 import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
+import { errandNews, errandText, withoutErrandParts } from "./errands.js";
 import { chainLink, chainLinks, date, empty, hexLink, json, number, panel, plural, table, tag } from "./parts.js";
 import { announcedPayment, joinPayments, pairUp, paymentText } from "./payments.js";
 
@@ -21,7 +22,12 @@ function joinOutcomes(outcomes) {
   }
   const eventsOf = (parts) =>
     parts.flatMap((part) =>
-      (part.events ?? []).map((event) => ({ ...event, part, payment: announcedPayment(part.chain, event) })),
+      withoutErrandParts(part.events ?? []).map((event) => ({
+        ...event,
+        part,
+        payment: announcedPayment(part.chain, event),
+        errand: errandNews(event),
+      })),
     );
   for (const id of new Set(outcomes.map((outcome) => outcome.id))) {
     for (const [send, receive] of pairUp(eventsOf(outcomes.filter((outcome) => outcome.id === id)))) {
@@ -56,12 +62,12 @@ function row(account, { parts, events }) {
     h(
       "div.events",
       refusals && h("div", tag("bad", "aborted"), " ", abortText(parts, refusals)),
-      events.map(({ name, data, payment, part }) =>
+      events.map(({ name, data, payment, errand, part }) =>
         h(
           "div",
-          h("code.name", payment?.kind ?? name),
+          h("code.name", errand ? "errand" : (payment?.kind ?? name)),
           " ",
-          payment ? paymentText(payment, who) : withLinks(data),
+          payment ? paymentText(payment, who) : errand ? errandText(errand, who) : withLinks(data),
           parts.length > 1 && payment?.kind !== "payment" && h("span.dim", ` on ${part.chain}`),
         ),
       ),

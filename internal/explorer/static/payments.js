@@ -5,7 +5,7 @@ import { h } from "./dom.js";
 import { chainLink, exact } from "./parts.js";
 
 /** Parses JSON with each number as its digits, so that none is rounded. Text that is no JSON gives null. */
-function parse(text) {
+export function parse(text) {
   try {
     return JSON.parse(
       text.replace(/"(?:[^"\\]|\\.)*"|(-?\d[\d.eE+-]*)/g, (all, digits) => (digits ? `"${all}"` : all)),
@@ -15,7 +15,7 @@ function parse(text) {
   }
 }
 
-const fits = (pattern, value) => typeof value === "string" && pattern.test(value);
+export const fits = (pattern, value) => typeof value === "string" && pattern.test(value);
 
 /** Returns the payment that a chain's "transfer", "send", "receive", their twins for an asset or a mint states, or null. */
 function paymentOf(name, chain, fields) {

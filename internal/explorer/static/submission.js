@@ -1,5 +1,6 @@
 import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
+import { errandFacts, errandNews, errandText, withoutErrandParts } from "./errands.js";
 import {
   bytes,
   chainLink,
@@ -183,13 +184,15 @@ function legPanel({ chain, decides, call, outcome }, committed) {
   if (!call) return panel(chainLink(chain), note, empty("The batch holds no well-formed leg for this chain."));
   const key = (hex) => [accountLink(hex), signerKind(hex) && h("span.dim", `, ${signerKind(hex)}`)];
   const calls = [call, ...(call.then ?? [])];
+  const errand = errandFacts(chain, call, committed);
   const hasResult = committed && outcome && !["", "{}", "null"].includes(outcome.result);
   return panel(
     chainLink(chain),
     note,
     h(
       "dl",
-      fact(call.ethereum_hash ? "Carried by" : "Signer", key(call.signer)),
+      fact(call.ethereum_hash || errand ? "Carried by" : "Signer", key(call.signer)),
+      errand,
       // Anyone can name any account. Only a commit shows that the key may act for it.
       call.account && fact(committed ? "For the account" : "Claims to act for", key(call.account)),
       calls.map(({ method, args, args_bytes }, i) => [
@@ -203,7 +206,10 @@ function legPanel({ chain, decides, call, outcome }, committed) {
           textOrSize(call.memo, call.memo_bytes, (memo) => h("code.memo", memo)),
         ),
       hasResult && fact("Result", json(outcome.result)),
-      outcome?.events?.map(({ name, data }) => fact("Event", [h("code", name), " ", json(data)])),
+      withoutErrandParts(outcome?.events ?? []).map(({ name, data }) => {
+        const news = errandNews({ name, data });
+        return news ? fact("Errand", errandText(news, accountLink)) : fact("Event", [h("code", name), " ", json(data)]);
+      }),
     ),
   );
 }

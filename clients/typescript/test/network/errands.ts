@@ -6,9 +6,10 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 
 import { awaitErrand, Client, errandsIn, findErrand, partyAccount } from "../../src/index.js";
+import { needsBrowser, openPage } from "../browser.js";
 import { type LocalNetwork, packageDir, rejectsWith } from "../support.js";
 
-export function testErrands({ program, dir, genesis, alice, bob }: LocalNetwork): void {
+export function testErrands({ program, dir, genesis, url, alice, bob }: LocalNetwork): void {
   test("an errand is open until its party can pay, and then commits", async (t) => {
     const module = join(packageDir, "../../examples/payroll");
     const args = ["chain", "run", "payroll", "--module", module, "--dir", dir];
@@ -34,6 +35,22 @@ export function testErrands({ program, dir, genesis, alice, bob }: LocalNetwork)
     assert.equal(state, "committed");
     const { legs } = await client.lookup(outcome.id, ["payments"]);
     assert.deepEqual(legs[0]?.events.at(-1)?.data, { to: bob.account, amount: 3 });
+
+    await t.test("the explorer tells its story", needsBrowser, async (t) => {
+      const errors: string[] = [];
+      const page = await openPage(t, errors);
+      await page.goto(`${url}/#/account/${id}`);
+      for (const stage of ["is placed", "is carried"])
+        await page
+          .getByText(`${id.slice(0, 10)} of ${party.slice(0, 10)} ${stage}`)
+          .first()
+          .waitFor();
+      await page.goto(`${url}/#/submission/${outcome.id}`);
+      await page
+        .locator("dl", { hasText: new RegExp(`For the party${alice.account} of payroll.*callstransfer`) })
+        .waitFor();
+      assert.deepEqual(errors, []);
+    });
   });
 
   test("a party on an EVM chain has its address in its account", () => {
