@@ -1,7 +1,5 @@
 package resolve
 
-import ()
-
 // Only a slice that is not empty tells the time, and any time may have passed since the last. So a call that a timer wakes, and whose
 // outcome depends on the time, waits until a report has brought that.
 
