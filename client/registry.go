@@ -168,7 +168,7 @@ type (
 	//		Parent  Hash      // the network's id, in slot 1
 	//		Time    Time      // never before the parent's
 	//		Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
-	//		Topics  uint32    // the number of slices: one for each chain, and the overview
+	//		Topics  uint32    // the leaves under Slices: the overview, each chain, and from version 6 of the rules a brief
 	//		Slices  Hash      // Merkle root over the slices, by topic
 	//		Body    Hash
 	//		// Registry includes this block's own changes, and so is the one in force in the next slot.
@@ -241,7 +241,7 @@ type (
 	//		Parent  Hash      // the network's id, in slot 1
 	//		Time    Time      // never before the parent's
 	//		Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
-	//		Topics  uint32    // the number of slices: one for each chain, and the overview
+	//		Topics  uint32    // the leaves under Slices: the overview, each chain, and from version 6 of the rules a brief
 	//		Slices  Hash      // Merkle root over the slices, by topic
 	//		Body    Hash
 	//		// Registry includes this block's own changes, and so is the one in force in the next slot.

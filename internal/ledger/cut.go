@@ -13,23 +13,28 @@ import (
 type slicing struct {
 	tree    merkle.Shared[wire.EncodedSlice]
 	touched []wire.ChainID // ascending: the topics whose slices are not empty
+	briefed bool           // the last leaf is the overview's brief
 }
 
 // slice cuts the block, and notes the slot in each topic that it touches.
 func (d *Draft) slice() slicing {
 	s, before := d.next, d.parent.slicing
-	touched, cut := d.body.Cut(d.n.ChainCount(), s.LastSlice, d.cast()...)
+	touched, cut, brief := d.body.Cut(d.n.ChainCount(), s.LastSlice, d.cast()...)
 	changed := slices.Concat(before.touched, touched)
 	slices.Sort(changed)
 	changed = slices.Compact(changed)
-	anew := before.tree.Len() != s.topics.count // the parent was decoded, or has added a chain
+	after, count := slicing{touched: touched, briefed: d.n.Rules().Since6()}, s.topics.count
+	if after.briefed {
+		count++
+	}
+	anew := before.tree.Len() != count || before.briefed != after.briefed // the parent was decoded, or has changed the registry
 	if anew {
 		changed = changed[:0]
 		for id := range s.topics.count {
 			changed = append(changed, wire.ChainID(id))
 		}
 	}
-	leaves, next, empty := make([]merkle.Leaf[wire.EncodedSlice], len(changed)), 0, new(wire.Slice)
+	leaves, next, empty := make([]merkle.Leaf[wire.EncodedSlice], len(changed), len(changed)+1), 0, new(wire.Slice)
 	for i, id := range changed {
 		leaves[i].Index = int(id)
 		if next < len(touched) && touched[next] == id {
@@ -41,8 +46,13 @@ func (d *Draft) slice() slicing {
 		}
 		leaves[i].Hash = leaves[i].Value.Digest()
 	}
-	if anew {
-		return slicing{merkle.NewShared(leaves), touched}
+	if after.briefed {
+		leaves = append(leaves, merkle.Leaf[wire.EncodedSlice]{Index: count - 1, Hash: brief.Digest(), Value: wire.EncodedSlice(brief)})
 	}
-	return slicing{before.tree.With(leaves), touched}
+	if anew {
+		after.tree = merkle.NewShared(leaves)
+	} else {
+		after.tree = before.tree.With(leaves)
+	}
+	return after
 }

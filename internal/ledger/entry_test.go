@@ -61,7 +61,8 @@ func TestBlocksThatShareMemoryAreAsIfEachWasMadeAlone(t *testing.T) {
 				require.Equal(t, !slice.Empty(), entry.Touches(wire.ChainID(id)))
 				leaves[id] = slice.Digest()
 			}
-			tree, id := merkle.New(leaves), random.IntN(len(leaves))
+			brief, _ := entry.Brief()
+			tree, id := merkle.New(append(leaves, brief.Digest())), random.IntN(len(leaves))
 			require.Equal(t, tree.Root(), entry.Block.Header.Slices)
 			require.Equal(t, tree.Proof(id), entry.Prove(wire.ChainID(id)).Proof)
 			state = next

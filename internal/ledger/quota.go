@@ -91,11 +91,29 @@ func acceptedSince(n *wire.Network, slot wire.Slot) wire.Slot {
 
 // Charge pays for an ordered batch, at the highest rates that have been in force from a slot on.
 func (q Quotas) Charge(n *wire.Network, now wire.Time, h *wire.BatchHeader, since wire.Slot) {
-	gateway := h.Lane.Gateway
-	q.gateways[gateway] = q.Gateway(gateway).Charge(now, h.Length(), n.HighestGatewayQuota(gateway, since))
+	q.chargeGateway(n, now, h.Lane.Gateway, h.Length(), since)
 	for _, s := range h.Sections {
-		q.chains[s.Chain-1] = q.Chain(s.Chain).Charge(now, uint64(s.Length), n.HighestChainQuota(s.Chain, since))
+		q.chargeChain(n, now, s.Chain, uint64(s.Length), since)
 	}
+}
+
+// ChargeSlot pays for all that an overview orders, at the highest rates that have been in force from a slot on.
+func (q Quotas) ChargeSlot(n *wire.Network, overview *wire.ProvenSlice, since wire.Slot) {
+	now, totals := overview.Header.Time, wire.TotalsOf(overview)
+	for i, bytes := range totals.Batches {
+		q.chargeGateway(n, now, overview.Slice.Batches[i].Header.Lane.Gateway, bytes, since)
+	}
+	for _, t := range totals.Chains {
+		q.chargeChain(n, now, t.Chain, t.Bytes, since)
+	}
+}
+
+func (q Quotas) chargeGateway(n *wire.Network, now wire.Time, index uint8, bytes uint64, since wire.Slot) {
+	q.gateways[index] = q.Gateway(index).Charge(now, bytes, n.HighestGatewayQuota(index, since))
+}
+
+func (q Quotas) chargeChain(n *wire.Network, now wire.Time, id wire.ChainID, bytes uint64, since wire.Slot) {
+	q.chains[id-1] = q.Chain(id).Charge(now, bytes, n.HighestChainQuota(id, since))
 }
 
 // Clone returns buckets that can be charged apart from these.

@@ -17,8 +17,8 @@ func (e EncodedSlice) Digest() sig.Hash { return sig.DigestBytes(sliceTag, e) }
 
 // Cut divides a body among the overview and so many chains, as Slice says. It returns in order the topics whose slices are not
 // empty, and those slices. prev gives each one's Slice.Prev. The body's sections and reports must be of those chains.
-// The reports that the ledger has cast come last.
-func (b *Body) Cut(chains int, prev func(ChainID) Slot, cast ...Report) ([]ChainID, []EncodedSlice) {
+// The reports that the ledger has cast come last. It also returns the overview's brief.
+func (b *Body) Cut(chains int, prev func(ChainID) Slot, cast ...Report) ([]ChainID, []EncodedSlice, EncodedBrief) {
 	c := cutters.Get().(*cutter)
 	defer cutters.Put(c)
 	c.parts = slices.Grow(c.parts[:0], chains+1)[:chains+1]
@@ -31,7 +31,10 @@ func (b *Body) Cut(chains int, prev func(ChainID) Slot, cast ...Report) ([]Chain
 	for i := range cast {
 		c.addReport(&cast[i], true)
 	}
-	return c.finish(prev)
+	overview := Slice{Prev: prev(Overview), Batches: c.batches, Reports: b.Reports}
+	c.head = codec.Append(c.head[:0], &brief{&overview, addUp(c.batches)})
+	touched, cut := c.finish(prev)
+	return touched, cut, slices.Clone(c.head)
 }
 
 var cutters = sync.Pool{New: func() any { return new(cutter) }}
@@ -40,6 +43,7 @@ var cutters = sync.Pool{New: func() any { return new(cutter) }}
 type cutter struct {
 	parts   []part // by topic; all are empty between two cuts
 	touched []ChainID
+	batches []OrderedBatch // of the overview
 	batch   OrderedBatch
 	bare    Report
 	head    []byte // what all slices show alike of the batch or report being cut
@@ -63,6 +67,7 @@ func (c *cutter) touch(id ChainID) *part {
 
 func (c *cutter) addBatch(index uint16, batch *CertifiedBatch) {
 	c.batch = OrderedBatch{Index: index, Root: batch.Header.Root(), Header: batch.Header, Signers: batch.Signers}
+	c.batches = append(c.batches, c.batch)
 	p := c.touch(Overview)
 	p.batches, p.batchCount = codec.Append(p.batches, &c.batch), p.batchCount+1
 
@@ -135,6 +140,7 @@ func (c *cutter) finish(prev func(ChainID) Slot) ([]ChainID, []EncodedSlice) {
 		all = append(binary.AppendUvarint(all, p.reportCount), p.reports...)
 		cut[i], *p = slices.Clip(all[start:]), part{batches: p.batches[:0], reports: p.reports[:0]}
 	}
-	c.touched, c.batch = c.touched[:0], OrderedBatch{}
+	clear(c.batches)
+	c.touched, c.batches, c.batch = c.touched[:0], c.batches[:0], OrderedBatch{}
 	return touched, cut
 }

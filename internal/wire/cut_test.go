@@ -56,7 +56,7 @@ func TestACutGivesEachTopicItsSlice(t *testing.T) {
 			}
 			body.Reports = append(body.Reports, r)
 		}
-		touched, cut := body.Cut(chains, func(id wire.ChainID) wire.Slot { return wire.Slot(id) << 20 })
+		touched, cut, _ := body.Cut(chains, func(id wire.ChainID) wire.Slot { return wire.Slot(id) << 20 })
 		for topic := range wire.ChainID(chains + 1) {
 			if want := plainSlice(body, topic); !want.Empty() {
 				want.Prev = wire.Slot(topic) << 20

@@ -14,6 +14,9 @@ type Message = codec.Value
 
 // AppendMessage adds a message's kind and encoding to buf.
 func AppendMessage(buf []byte, m Message) []byte {
+	if p, ok := m.(*ProvenSlice); ok && p.totals != nil {
+		m = (*briefSlice)(p)
+	}
 	kind, ok := kindOf[reflect.TypeOf(m)]
 	if !ok {
 		panic(fmt.Sprintf("%T is not a message", m))
@@ -63,6 +66,9 @@ func WeighMessage(data []byte) (m Message, memory int, err error) {
 	}
 	m = constructors[data[0]]()
 	memory, err = codec.DecodeWithin(data[1:], m, roomFor(data))
+	if b, ok := m.(*briefSlice); ok && err == nil {
+		m = (*ProvenSlice)(b)
+	}
 	return m, memory, err
 }
 

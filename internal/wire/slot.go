@@ -15,7 +15,7 @@ type BlockHeader struct {
 	Parent  sig.Hash  // the network's id, in slot 1
 	Time    Time      // never before the parent's
 	Lagging []ChainID // ascending: those with work older than ReportAge that no admitted report covers
-	Topics  uint32    // the number of slices: one for each chain, and the overview
+	Topics  uint32    // the leaves under Slices: the overview, each chain, and from version 6 of the rules a brief
 	Slices  sig.Hash  // Merkle root over the slices, by topic
 	Body    sig.Hash
 	// Registry includes this block's own changes, and so is the one in force in the next slot.
@@ -136,6 +136,8 @@ type ProvenSlice struct {
 	Amendments []Amendment
 	// MACs, by ascending sequencer, can stand in for Finality with the one follower that they are meant for.
 	MACs []VoteMAC
+
+	totals *Totals // if only a brief of the overview has come
 }
 
 // VoteMAC is a sequencer's MAC of its ballot to finalize a block.
@@ -146,6 +148,9 @@ type VoteMAC struct {
 
 // InHeader reports whether the header commits to the slice.
 func (p *ProvenSlice) InHeader() bool {
+	if p.totals != nil {
+		return p.briefInHeader()
+	}
 	return merkle.Verify(p.Header.Slices, p.Slice.Digest(), int(p.Topic), int(p.Header.Topics), p.Proof)
 }
 

@@ -97,13 +97,14 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	for _, id := range p.Header.Lagging {
 		c.wake(id)
 	}
+	sealed := slot
 	for i := range p.Slice.Batches {
-		header := &p.Slice.Batches[i].Header
-		sealed := header.LastSlot - min(header.LastSlot, wire.GrantedLife(params))
-		c.quotas.Charge(c.net, p.Header.Time, header, sealed) // never less than the sequencers do
-		for _, section := range header.Sections {
-			c.wake(section.Chain).ordered(slot, params)
-		}
+		last := p.Slice.Batches[i].Header.LastSlot
+		sealed = min(sealed, last-min(last, wire.GrantedLife(params)))
+	}
+	c.quotas.ChargeSlot(c.net, p, sealed) // never less than the sequencers do
+	for _, work := range wire.TotalsOf(p).Chains {
+		c.wake(work.Chain).ordered(slot, params)
 	}
 	c.followQuotas()
 	for _, report := range p.Slice.Reports {

@@ -149,8 +149,8 @@ func (p *Log) Ordered(overview *wire.ProvenSlice, now time.Time) {
 		Slot: overview.Header.Slot, Time: overview.Header.Time, Batches: len(slice.Batches),
 		Reports: len(slice.Reports),
 	}
-	for i := range slice.Batches {
-		slot.Bytes += slice.Batches[i].Header.Length()
+	for _, bytes := range wire.TotalsOf(overview).Batches {
+		slot.Bytes += bytes
 	}
 	second.Slots++
 	second.Bytes += slot.Bytes

@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestOnlyItsOwnStorageGroupIsSentABatchsSections(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) {
+		grow(&g.Storage, wire.RoleStorage, 8)
+		g.Params.StorageGroups = 2
+	})
+	seen := map[[2]bool]int{}
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.ProvenSlice); ok && p.Topic == wire.Overview {
+			for _, b := range p.Slice.Batches {
+				stores := to.ID.Role == wire.RoleStorage
+				keeps := stores && to.ID.Index%2 == b.Header.Coding.Group
+				require.Equal(t, keeps, len(b.Header.Sections) > 0, "%v", to)
+				seen[[2]bool{stores, keeps}]++
+			}
+		}
+		return m
+	}
+	w.commits(time.Second, w.submit(0, w.sign(time.Minute, add(1), add(2))), w.submit(1, w.sign(time.Minute, add(1))))
+	w.Run(time.Second)
+	require.Len(t, seen, 3)
+}
+
+// The brief's proof still holds then. The node would owe a batch of no sections, and never repair it.
+func TestAStorageNodeLeavesASequencerThatWithholdsSections(t *testing.T) {
+	w := newWorld(t)
+	victim, liar, whole := w.Node(w.Network.Storage().Nodes[0]), (*sim.Node)(nil), 0
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.ProvenSlice); ok && to == victim && len(p.Slice.Batches) > 0 {
+			if liar == nil || liar == from {
+				liar, p.Slice.Batches[0].Header.Sections = from, nil
+			} else {
+				whole++
+			}
+		}
+		return m
+	}
+	w.commits(time.Second, w.send(add(1)))
+	w.Run(time.Second)
+	require.Equal(t, 1, whole)
+}
