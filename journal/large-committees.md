@@ -1,0 +1,43 @@
+# Committees of 31 and 100
+
+## The problem
+
+Independent operators need more than seven sequencers. An earlier study found no rule of safety that assumes seven, but three things that made a large committee slow. A receipt or a report
+has a MAC for each sequencer, and a proposal takes them all to each: 92% of its bytes with 100. One absent member had every certificate sent to all. And with starved cores, resends turned a load of
+0.8 MB a second into 79, and 2.6% of valid bundles failed.
+
+## No MACs past 19 sequencers
+
+Receivers already check the signature when a MAC is missing, so this changes no format, and nodes of both kinds work together. `BenchmarkSlot` at the peak gave:
+
+| sequencers | 19 | 31 | 100 |
+|---|---|---|---|
+| a proposal, KB: with MACs; without | 36 | 52; 11 | 148; 10 |
+| sent by a sequencer in a slot, KB | 97 | 141; 28 | 403; 38 |
+| its checks beside the loop, ms | 0.1 | 0.06; 1.5 | 0.01; 1.4 |
+
+The price is processor time at every receiver. Across regions it is also one crossing, since a sequencer takes a relayed receipt only by its MAC. A forged one would otherwise use up its signer's one try.
+The earlier study tried a proposal for each voter, with only that voter's MACs. It took four times as long to build, and certificates stayed large.
+
+## Resends that feed themselves
+
+[Trains](trains.md) had already mended the absent member: followers are told who is skipped. What was left is that anything late went to all, and each receiver checks what it gets.
+
+The test pauses 31 simulated sequencers for 400 ms, and lets them run for 8, again and again. These are the parts that went to over half of them:
+
+| | certificates | reports |
+|---|---|---|
+| before | 98% | 38% |
+| now | 41% | none |
+
+- **A late certificate goes to the next seven leaders.** A lane's oldest still goes to all when it is overdue, since voters who know of no work give a dead leader more time. The pauses are so long that many become the oldest.
+- **The others are resent only once three slots have passed them over.** Time alone says "lost" of every batch while slots are slow. This holds for committees of any size.
+- **A late report goes to a ninth of the committee, and the next resend to the next ninth.** Each receiver relays it, so one honest receiver is enough. A test has as many as may lie ignore an executor.
+
+**What lost.** At first, timed resends of later certificates went only to the next seven leaders too. With 150 ms between sequencers, leaders ran many views ahead of the last slot that the gateway had seen.
+So those seven were the wrong ones, 70% of certificates still went to most, each only once it was the oldest, and the gateway served 95 bundles in place of 114. A guess at the leaders may only add a way, and must not be the only one.
+
+## The simulator
+
+Seeds from 50,000,000 have 31 sequencers, and those from 51,000,000 have 100, with up to 10 and 33 liars. The first 48 and the first 6 pass. A seed takes 6 s and 60 s even with hashes in place of signatures,
+so the tests run one short storm of each.
