@@ -41,7 +41,7 @@ func TestVectorsOfWithdrawals(t *testing.T) {
 			body, slice := wire.Body{Reports: blocks[slot]}, wire.Slice{Prev: shown[0].Header.Slot}
 			if len(body.Reports) > 0 {
 				casting := wire.Casting{Params: v.n.Params, Slot: slot, Chains: 3, LastReport: neverReported}
-				_, cut := body.Cut(3, func(wire.ChainID) wire.Slot { return slice.Prev }, casting.For(body.Reports)...)
+				_, cut, _ := body.Cut(3, func(wire.ChainID) wire.Slot { return slice.Prev }, casting.For(body.Reports)...)
 				require.NoError(t, codec.Decode(cut[1], &slice)) // after the overview's
 			} else if slot < 400 {
 				continue
