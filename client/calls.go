@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"harborline.example/harborline/internal/api/frame"
 	"harborline.example/harborline/internal/wire"
@@ -79,6 +80,19 @@ func rootsOf(shown *pb.ExecutorRoots) (*Roots, error) {
 // get through, since nothing can be submitted there.
 func (c *Client) Status(ctx context.Context, options ...SendOption) (*Status, error) {
 	return callVia(ctx, c, options, c.status)
+}
+
+// Stages asks the gateway that Via names how long a submission took there. The result is zero unless that gateway has lately
+// followed it to its end.
+func (c *Client) Stages(ctx context.Context, id ID, options ...SendOption) (Timing, error) {
+	return callVia(ctx, c, options, func(ctx context.Context, l *link) (Timing, error) {
+		reply, err := l.unary.Stages(ctx, &pb.StagesRequest{Id: id.String()})
+		t, micros := reply.GetTiming(), func(count uint32) time.Duration { return time.Duration(count) * time.Microsecond }
+		return Timing{
+			micros(t.GetAcceptedUs()), micros(t.GetSealedUs()), micros(t.GetCertifiedUs()), micros(t.GetSavedUs()),
+			micros(t.GetProvisionalUs()), micros(t.GetFinalUs()),
+		}, err
+	})
 }
 
 // callVia asks the gateway that options name, once, or else any.

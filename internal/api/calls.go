@@ -104,6 +104,18 @@ func (s *service) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lookup
 	return &pb.LookupResponse{Progress: p}, err
 }
 
+func (s *service) Stages(_ context.Context, req *pb.StagesRequest) (*pb.StagesResponse, error) {
+	id, r := parseID(req.GetId())
+	if r != nil {
+		return nil, connectError(r)
+	}
+	reply := new(pb.StagesResponse)
+	for _, f := range s.Recent(1, func(f *gateway.Finished) bool { return f.ID == id }) {
+		reply.Timing = showTiming(f.Timing)
+	}
+	return reply, nil
+}
+
 // showInTurn waits for the processor time that large outcomes take, since anyone can ask for them again and again.
 func (s *service) showInTurn(ctx context.Context, u *gateway.Update) (*pb.Progress, error) {
 	if err := s.heavyCalls.waitIfHeavy(ctx, time.Duration(updateBytes(u))*shownByteCost); err != nil {

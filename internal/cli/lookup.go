@@ -40,10 +40,11 @@ func lookupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if when := viewOutcome(outcome).Time; !when.IsZero() {
-			return in.printOutcome(viewOutcome(outcome), ", at "+when.Format(time.RFC3339))
+		v := viewOutcome(outcome)
+		if v.Stages = in.stagesOf(id); !v.Time.IsZero() {
+			return in.printOutcome(v, ", at "+v.Time.Format(time.RFC3339))
 		}
-		return in.printOutcome(viewOutcome(outcome), "")
+		return in.printOutcome(v, "")
 	})
 }
 

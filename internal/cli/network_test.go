@@ -51,6 +51,9 @@ func firstBundleSteps(u *user) {
 	require.NotZero(u, found.Legs[0].Signer)
 	require.Equal(u, sent.Slot, found.Slot)
 	u.run(0, "lookup "+sent.ID.String(), ", at "+sent.Time.Format(time.RFC3339))
+	require.NotNil(u, found.Stages)
+	require.Equal(u, "final", found.Stages.Times[len(found.Stages.Times)-1].Stage)
+	u.run(0, "lookup "+sent.ID.String(), "Milliseconds after it reached gateway:0, by that gateway's word: sealed ")
 	u.run(exitNotFound, "lookup "+sent.ID.String()+" cards")
 	u.run(exitNotFound, "fetch "+strings.Repeat("0", 64))
 

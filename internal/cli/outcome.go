@@ -103,6 +103,8 @@ type outcomeView struct {
 	Legs      []committedLeg `json:"legs,omitempty"`
 	// Recorded is the reason in the log, if that only followed from Reason.
 	Recorded *reasonView `json:"recorded_reason,omitempty"`
+	// Stages is set only by lookup.
+	Stages *stagesView `json:"stages,omitempty"`
 }
 
 // traceBlame passes an abort on to the leg whose failure in the dry run left the bundle without a message.
@@ -189,6 +191,9 @@ func (in *Invocation) printOutcome(v outcomeView, took string) error {
 		}
 		for _, leg := range v.Legs {
 			in.writeEffect(w, leg.effectView)
+		}
+		if v.Stages != nil {
+			v.Stages.write(w)
 		}
 		fmt.Fprintf(w, "id %s\n", v.ID)
 	})

@@ -1141,6 +1141,95 @@ func (x *LookupResponse) GetProgress() *Progress {
 	return nil
 }
 
+type StagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagesRequest) Reset() {
+	*x = StagesRequest{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagesRequest) ProtoMessage() {}
+
+func (x *StagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagesRequest.ProtoReflect.Descriptor instead.
+func (*StagesRequest) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StagesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type StagesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not set if the gateway did not follow the submission, or has forgotten it.
+	Timing        *Timing `protobuf:"bytes,1,opt,name=timing,proto3" json:"timing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagesResponse) Reset() {
+	*x = StagesResponse{}
+	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagesResponse) ProtoMessage() {}
+
+func (x *StagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagesResponse.ProtoReflect.Descriptor instead.
+func (*StagesResponse) Descriptor() ([]byte, []int) {
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StagesResponse) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -1156,7 +1245,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1257,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[15]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1270,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Query) GetChain() string {
@@ -1260,7 +1349,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1361,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[16]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1374,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRequest) GetQueries() []*Query {
@@ -1384,7 +1473,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1485,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[17]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1498,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reading) GetChain() string {
@@ -1475,7 +1564,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1576,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[18]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1589,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResponse) GetLabel() Label {
@@ -1554,7 +1643,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1655,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[19]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1668,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetChain() string {
@@ -1665,7 +1754,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1766,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[20]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1779,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchResponse) GetFromSlot() uint64 {
@@ -1769,7 +1858,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1870,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[21]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1883,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryRequest) GetChain() string {
@@ -1868,7 +1957,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1969,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[22]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1982,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryResponse) GetOutcomes() []*WatchResponse_Outcome {
@@ -1964,7 +2053,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2065,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[23]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2078,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchRequest) GetPlace() *Place {
@@ -2047,7 +2136,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2148,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[24]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2161,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Section) GetChain() string {
@@ -2113,7 +2202,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2214,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[25]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2227,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchResponse) GetProvenSlice() []byte {
@@ -2186,7 +2275,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2287,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[26]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2300,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SlicesRequest) GetChain() string {
@@ -2239,7 +2328,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2340,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[27]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2353,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SlicesResponse) GetProvenSlices() []byte {
@@ -2286,7 +2375,7 @@ type RootsRequest struct {
 
 func (x *RootsRequest) Reset() {
 	*x = RootsRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2387,7 @@ func (x *RootsRequest) String() string {
 func (*RootsRequest) ProtoMessage() {}
 
 func (x *RootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[28]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2400,7 @@ func (x *RootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsRequest.ProtoReflect.Descriptor instead.
 func (*RootsRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RootsRequest) GetChain() string {
@@ -2345,7 +2434,7 @@ type SlotRoot struct {
 
 func (x *SlotRoot) Reset() {
 	*x = SlotRoot{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2446,7 @@ func (x *SlotRoot) String() string {
 func (*SlotRoot) ProtoMessage() {}
 
 func (x *SlotRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[29]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2459,7 @@ func (x *SlotRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRoot.ProtoReflect.Descriptor instead.
 func (*SlotRoot) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SlotRoot) GetSlot() uint64 {
@@ -2405,7 +2494,7 @@ type ExecutorRoots struct {
 
 func (x *ExecutorRoots) Reset() {
 	*x = ExecutorRoots{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2506,7 @@ func (x *ExecutorRoots) String() string {
 func (*ExecutorRoots) ProtoMessage() {}
 
 func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[30]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2519,7 @@ func (x *ExecutorRoots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorRoots.ProtoReflect.Descriptor instead.
 func (*ExecutorRoots) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExecutorRoots) GetAnswered() bool {
@@ -2492,7 +2581,7 @@ type RootsResponse struct {
 
 func (x *RootsResponse) Reset() {
 	*x = RootsResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2593,7 @@ func (x *RootsResponse) String() string {
 func (*RootsResponse) ProtoMessage() {}
 
 func (x *RootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[31]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2606,7 @@ func (x *RootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootsResponse.ProtoReflect.Descriptor instead.
 func (*RootsResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RootsResponse) GetExecutors() []*ExecutorRoots {
@@ -2535,7 +2624,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2636,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[32]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2649,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 type ChainStatus struct {
@@ -2583,7 +2672,7 @@ type ChainStatus struct {
 
 func (x *ChainStatus) Reset() {
 	*x = ChainStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2684,7 @@ func (x *ChainStatus) String() string {
 func (*ChainStatus) ProtoMessage() {}
 
 func (x *ChainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[33]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2697,7 @@ func (x *ChainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStatus.ProtoReflect.Descriptor instead.
 func (*ChainStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChainStatus) GetName() string {
@@ -2676,7 +2765,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2777,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[34]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2790,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Migration) GetSinceSlot() uint64 {
@@ -2758,7 +2847,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2859,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[35]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2872,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2891,7 +2980,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2992,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[36]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3005,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusResponse) GetNetworkId() string {
@@ -3053,7 +3142,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3154,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[37]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3167,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamRequest) GetSubmits() []*StreamRequest_Submit {
@@ -3132,7 +3221,7 @@ type StreamResponse struct {
 
 func (x *StreamResponse) Reset() {
 	*x = StreamResponse{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3233,7 @@ func (x *StreamResponse) String() string {
 func (*StreamResponse) ProtoMessage() {}
 
 func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[38]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3246,7 @@ func (x *StreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
 func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamResponse) GetPong() uint64 {
@@ -3251,7 +3340,7 @@ type WatchResponse_Outcome struct {
 
 func (x *WatchResponse_Outcome) Reset() {
 	*x = WatchResponse_Outcome{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3352,7 @@ func (x *WatchResponse_Outcome) String() string {
 func (*WatchResponse_Outcome) ProtoMessage() {}
 
 func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[39]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3365,7 @@ func (x *WatchResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{20, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *WatchResponse_Outcome) GetId() string {
@@ -3362,7 +3451,7 @@ type StreamRequest_Submit struct {
 
 func (x *StreamRequest_Submit) Reset() {
 	*x = StreamRequest_Submit{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3463,7 @@ func (x *StreamRequest_Submit) String() string {
 func (*StreamRequest_Submit) ProtoMessage() {}
 
 func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[40]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3476,7 @@ func (x *StreamRequest_Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Submit.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Submit) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *StreamRequest_Submit) GetTag() uint64 {
@@ -3421,7 +3510,7 @@ type StreamRequest_Read struct {
 
 func (x *StreamRequest_Read) Reset() {
 	*x = StreamRequest_Read{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3522,7 @@ func (x *StreamRequest_Read) String() string {
 func (*StreamRequest_Read) ProtoMessage() {}
 
 func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[41]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3535,7 @@ func (x *StreamRequest_Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest_Read.ProtoReflect.Descriptor instead.
 func (*StreamRequest_Read) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{37, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{39, 1}
 }
 
 func (x *StreamRequest_Read) GetTag() uint64 {
@@ -3474,7 +3563,7 @@ type StreamResponse_Saved struct {
 
 func (x *StreamResponse_Saved) Reset() {
 	*x = StreamResponse_Saved{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3575,7 @@ func (x *StreamResponse_Saved) String() string {
 func (*StreamResponse_Saved) ProtoMessage() {}
 
 func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[42]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3588,7 @@ func (x *StreamResponse_Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Saved.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Saved) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 0}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *StreamResponse_Saved) GetTag() uint64 {
@@ -3536,7 +3625,7 @@ type StreamResponse_Provisional struct {
 
 func (x *StreamResponse_Provisional) Reset() {
 	*x = StreamResponse_Provisional{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3637,7 @@ func (x *StreamResponse_Provisional) String() string {
 func (*StreamResponse_Provisional) ProtoMessage() {}
 
 func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[43]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3650,7 @@ func (x *StreamResponse_Provisional) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Provisional.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Provisional) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 1}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *StreamResponse_Provisional) GetTag() uint64 {
@@ -3602,7 +3691,7 @@ type StreamResponse_Final struct {
 
 func (x *StreamResponse_Final) Reset() {
 	*x = StreamResponse_Final{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3703,7 @@ func (x *StreamResponse_Final) String() string {
 func (*StreamResponse_Final) ProtoMessage() {}
 
 func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[44]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3716,7 @@ func (x *StreamResponse_Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Final.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Final) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 2}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 2}
 }
 
 func (x *StreamResponse_Final) GetTag() uint64 {
@@ -3684,7 +3773,7 @@ type StreamResponse_Expired struct {
 
 func (x *StreamResponse_Expired) Reset() {
 	*x = StreamResponse_Expired{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3785,7 @@ func (x *StreamResponse_Expired) String() string {
 func (*StreamResponse_Expired) ProtoMessage() {}
 
 func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[45]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3798,7 @@ func (x *StreamResponse_Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Expired.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Expired) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 3}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 3}
 }
 
 func (x *StreamResponse_Expired) GetTag() uint64 {
@@ -3744,7 +3833,7 @@ type StreamResponse_Answered struct {
 
 func (x *StreamResponse_Answered) Reset() {
 	*x = StreamResponse_Answered{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3845,7 @@ func (x *StreamResponse_Answered) String() string {
 func (*StreamResponse_Answered) ProtoMessage() {}
 
 func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[46]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3858,7 @@ func (x *StreamResponse_Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Answered.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Answered) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 4}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 4}
 }
 
 func (x *StreamResponse_Answered) GetTag() uint64 {
@@ -3796,7 +3885,7 @@ type StreamResponse_Refused struct {
 
 func (x *StreamResponse_Refused) Reset() {
 	*x = StreamResponse_Refused{}
-	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3897,7 @@ func (x *StreamResponse_Refused) String() string {
 func (*StreamResponse_Refused) ProtoMessage() {}
 
 func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_harborline_v1_gateway_proto_msgTypes[47]
+	mi := &file_harborline_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3910,7 @@ func (x *StreamResponse_Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamResponse_Refused.ProtoReflect.Descriptor instead.
 func (*StreamResponse_Refused) Descriptor() ([]byte, []int) {
-	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{38, 5}
+	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{40, 5}
 }
 
 func (x *StreamResponse_Refused) GetTag() uint64 {
@@ -3919,7 +4008,11 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\"E\n" +
 	"\x0eLookupResponse\x123\n" +
-	"\bprogress\x18\x01 \x01(\v2\x17.harborline.v1.ProgressR\bprogress\"\x89\x01\n" +
+	"\bprogress\x18\x01 \x01(\v2\x17.harborline.v1.ProgressR\bprogress\"\x1f\n" +
+	"\rStagesRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"?\n" +
+	"\x0eStagesResponse\x12-\n" +
+	"\x06timing\x18\x01 \x01(\v2\x15.harborline.v1.TimingR\x06timing\"\x89\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -4149,12 +4242,13 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05Label\x12\x15\n" +
 	"\x11LABEL_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vLABEL_FINAL\x10\x01\x12\x15\n" +
-	"\x11LABEL_PROVISIONAL\x10\x022\xc1\x06\n" +
+	"\x11LABEL_PROVISIONAL\x10\x022\x8d\a\n" +
 	"\x0eGatewayService\x12J\n" +
 	"\x06Submit\x12\x1c.harborline.v1.SubmitRequest\x1a\x1d.harborline.v1.SubmitResponse\"\x03\x90\x02\x02\x12G\n" +
 	"\x06Follow\x12\x1c.harborline.v1.FollowRequest\x1a\x1d.harborline.v1.FollowResponse0\x01\x12I\n" +
 	"\x06Stream\x12\x1c.harborline.v1.StreamRequest\x1a\x1d.harborline.v1.StreamResponse(\x010\x01\x12J\n" +
-	"\x06Lookup\x12\x1c.harborline.v1.LookupRequest\x1a\x1d.harborline.v1.LookupResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\x06Lookup\x12\x1c.harborline.v1.LookupRequest\x1a\x1d.harborline.v1.LookupResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x06Stages\x12\x1c.harborline.v1.StagesRequest\x1a\x1d.harborline.v1.StagesResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x04Read\x12\x1a.harborline.v1.ReadRequest\x1a\x1b.harborline.v1.ReadResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x05Watch\x12\x1b.harborline.v1.WatchRequest\x1a\x1c.harborline.v1.WatchResponse0\x01\x12M\n" +
 	"\aHistory\x12\x1d.harborline.v1.HistoryRequest\x1a\x1e.harborline.v1.HistoryResponse\"\x03\x90\x02\x01\x12G\n" +
@@ -4176,7 +4270,7 @@ func file_harborline_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_harborline_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_harborline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_harborline_v1_gateway_proto_goTypes = []any{
 	(Stage)(0),                         // 0: harborline.v1.Stage
 	(Label)(0),                         // 1: harborline.v1.Label
@@ -4195,50 +4289,52 @@ var file_harborline_v1_gateway_proto_goTypes = []any{
 	(*FollowResponse)(nil),             // 14: harborline.v1.FollowResponse
 	(*LookupRequest)(nil),              // 15: harborline.v1.LookupRequest
 	(*LookupResponse)(nil),             // 16: harborline.v1.LookupResponse
-	(*Query)(nil),                      // 17: harborline.v1.Query
-	(*ReadRequest)(nil),                // 18: harborline.v1.ReadRequest
-	(*Reading)(nil),                    // 19: harborline.v1.Reading
-	(*ReadResponse)(nil),               // 20: harborline.v1.ReadResponse
-	(*WatchRequest)(nil),               // 21: harborline.v1.WatchRequest
-	(*WatchResponse)(nil),              // 22: harborline.v1.WatchResponse
-	(*HistoryRequest)(nil),             // 23: harborline.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 24: harborline.v1.HistoryResponse
-	(*FetchRequest)(nil),               // 25: harborline.v1.FetchRequest
-	(*Section)(nil),                    // 26: harborline.v1.Section
-	(*FetchResponse)(nil),              // 27: harborline.v1.FetchResponse
-	(*SlicesRequest)(nil),              // 28: harborline.v1.SlicesRequest
-	(*SlicesResponse)(nil),             // 29: harborline.v1.SlicesResponse
-	(*RootsRequest)(nil),               // 30: harborline.v1.RootsRequest
-	(*SlotRoot)(nil),                   // 31: harborline.v1.SlotRoot
-	(*ExecutorRoots)(nil),              // 32: harborline.v1.ExecutorRoots
-	(*RootsResponse)(nil),              // 33: harborline.v1.RootsResponse
-	(*StatusRequest)(nil),              // 34: harborline.v1.StatusRequest
-	(*ChainStatus)(nil),                // 35: harborline.v1.ChainStatus
-	(*Migration)(nil),                  // 36: harborline.v1.Migration
-	(*NodeStatus)(nil),                 // 37: harborline.v1.NodeStatus
-	(*StatusResponse)(nil),             // 38: harborline.v1.StatusResponse
-	(*StreamRequest)(nil),              // 39: harborline.v1.StreamRequest
-	(*StreamResponse)(nil),             // 40: harborline.v1.StreamResponse
-	(*WatchResponse_Outcome)(nil),      // 41: harborline.v1.WatchResponse.Outcome
-	(*StreamRequest_Submit)(nil),       // 42: harborline.v1.StreamRequest.Submit
-	(*StreamRequest_Read)(nil),         // 43: harborline.v1.StreamRequest.Read
-	(*StreamResponse_Saved)(nil),       // 44: harborline.v1.StreamResponse.Saved
-	(*StreamResponse_Provisional)(nil), // 45: harborline.v1.StreamResponse.Provisional
-	(*StreamResponse_Final)(nil),       // 46: harborline.v1.StreamResponse.Final
-	(*StreamResponse_Expired)(nil),     // 47: harborline.v1.StreamResponse.Expired
-	(*StreamResponse_Answered)(nil),    // 48: harborline.v1.StreamResponse.Answered
-	(*StreamResponse_Refused)(nil),     // 49: harborline.v1.StreamResponse.Refused
-	(*structpb.Value)(nil),             // 50: google.protobuf.Value
-	(*timestamppb.Timestamp)(nil),      // 51: google.protobuf.Timestamp
+	(*StagesRequest)(nil),              // 17: harborline.v1.StagesRequest
+	(*StagesResponse)(nil),             // 18: harborline.v1.StagesResponse
+	(*Query)(nil),                      // 19: harborline.v1.Query
+	(*ReadRequest)(nil),                // 20: harborline.v1.ReadRequest
+	(*Reading)(nil),                    // 21: harborline.v1.Reading
+	(*ReadResponse)(nil),               // 22: harborline.v1.ReadResponse
+	(*WatchRequest)(nil),               // 23: harborline.v1.WatchRequest
+	(*WatchResponse)(nil),              // 24: harborline.v1.WatchResponse
+	(*HistoryRequest)(nil),             // 25: harborline.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 26: harborline.v1.HistoryResponse
+	(*FetchRequest)(nil),               // 27: harborline.v1.FetchRequest
+	(*Section)(nil),                    // 28: harborline.v1.Section
+	(*FetchResponse)(nil),              // 29: harborline.v1.FetchResponse
+	(*SlicesRequest)(nil),              // 30: harborline.v1.SlicesRequest
+	(*SlicesResponse)(nil),             // 31: harborline.v1.SlicesResponse
+	(*RootsRequest)(nil),               // 32: harborline.v1.RootsRequest
+	(*SlotRoot)(nil),                   // 33: harborline.v1.SlotRoot
+	(*ExecutorRoots)(nil),              // 34: harborline.v1.ExecutorRoots
+	(*RootsResponse)(nil),              // 35: harborline.v1.RootsResponse
+	(*StatusRequest)(nil),              // 36: harborline.v1.StatusRequest
+	(*ChainStatus)(nil),                // 37: harborline.v1.ChainStatus
+	(*Migration)(nil),                  // 38: harborline.v1.Migration
+	(*NodeStatus)(nil),                 // 39: harborline.v1.NodeStatus
+	(*StatusResponse)(nil),             // 40: harborline.v1.StatusResponse
+	(*StreamRequest)(nil),              // 41: harborline.v1.StreamRequest
+	(*StreamResponse)(nil),             // 42: harborline.v1.StreamResponse
+	(*WatchResponse_Outcome)(nil),      // 43: harborline.v1.WatchResponse.Outcome
+	(*StreamRequest_Submit)(nil),       // 44: harborline.v1.StreamRequest.Submit
+	(*StreamRequest_Read)(nil),         // 45: harborline.v1.StreamRequest.Read
+	(*StreamResponse_Saved)(nil),       // 46: harborline.v1.StreamResponse.Saved
+	(*StreamResponse_Provisional)(nil), // 47: harborline.v1.StreamResponse.Provisional
+	(*StreamResponse_Final)(nil),       // 48: harborline.v1.StreamResponse.Final
+	(*StreamResponse_Expired)(nil),     // 49: harborline.v1.StreamResponse.Expired
+	(*StreamResponse_Answered)(nil),    // 50: harborline.v1.StreamResponse.Answered
+	(*StreamResponse_Refused)(nil),     // 51: harborline.v1.StreamResponse.Refused
+	(*structpb.Value)(nil),             // 52: google.protobuf.Value
+	(*timestamppb.Timestamp)(nil),      // 53: google.protobuf.Timestamp
 }
 var file_harborline_v1_gateway_proto_depIdxs = []int32{
-	50, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
+	52, // 0: harborline.v1.Event.data:type_name -> google.protobuf.Value
 	4,  // 1: harborline.v1.Outcome.reason:type_name -> harborline.v1.Reason
-	50, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
+	52, // 2: harborline.v1.Outcome.result:type_name -> google.protobuf.Value
 	5,  // 3: harborline.v1.Outcome.events:type_name -> harborline.v1.Event
-	51, // 4: harborline.v1.Outcome.time:type_name -> google.protobuf.Timestamp
+	53, // 4: harborline.v1.Outcome.time:type_name -> google.protobuf.Timestamp
 	4,  // 5: harborline.v1.ProvisionalLeg.reason:type_name -> harborline.v1.Reason
-	50, // 6: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
+	52, // 6: harborline.v1.ProvisionalLeg.result:type_name -> google.protobuf.Value
 	3,  // 7: harborline.v1.LogProof.copy:type_name -> harborline.v1.Place
 	0,  // 8: harborline.v1.Progress.stage:type_name -> harborline.v1.Stage
 	3,  // 9: harborline.v1.Progress.place:type_name -> harborline.v1.Place
@@ -4251,73 +4347,76 @@ var file_harborline_v1_gateway_proto_depIdxs = []int32{
 	10, // 16: harborline.v1.SubmitResponse.progress:type_name -> harborline.v1.Progress
 	10, // 17: harborline.v1.FollowResponse.progress:type_name -> harborline.v1.Progress
 	10, // 18: harborline.v1.LookupResponse.progress:type_name -> harborline.v1.Progress
-	50, // 19: harborline.v1.Query.args:type_name -> google.protobuf.Value
-	17, // 20: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
-	4,  // 21: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
-	50, // 22: harborline.v1.Reading.result:type_name -> google.protobuf.Value
-	51, // 23: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
-	1,  // 24: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
-	19, // 25: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
-	41, // 26: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	41, // 27: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
-	3,  // 28: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
-	3,  // 29: harborline.v1.FetchRequest.more:type_name -> harborline.v1.Place
-	26, // 30: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
-	26, // 31: harborline.v1.FetchResponse.more:type_name -> harborline.v1.Section
-	31, // 32: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
-	32, // 33: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
-	36, // 34: harborline.v1.ChainStatus.migration:type_name -> harborline.v1.Migration
-	51, // 35: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	35, // 36: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
-	37, // 37: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
-	51, // 38: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
-	2,  // 39: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
-	2,  // 40: harborline.v1.StatusResponse.full:type_name -> harborline.v1.Refusal
-	42, // 41: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
-	43, // 42: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
-	44, // 43: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
-	45, // 44: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
-	46, // 45: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
-	47, // 46: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
-	48, // 47: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
-	49, // 48: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
-	3,  // 49: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
-	4,  // 50: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
-	50, // 51: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
-	5,  // 52: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
-	51, // 53: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
-	18, // 54: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
-	8,  // 55: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
-	9,  // 56: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
-	9,  // 57: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
-	2,  // 58: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
-	11, // 59: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
-	13, // 60: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
-	39, // 61: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
-	15, // 62: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
-	18, // 63: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
-	21, // 64: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
-	23, // 65: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
-	25, // 66: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
-	28, // 67: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
-	30, // 68: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
-	34, // 69: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
-	12, // 70: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
-	14, // 71: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
-	40, // 72: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
-	16, // 73: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
-	20, // 74: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
-	22, // 75: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
-	24, // 76: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
-	27, // 77: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
-	29, // 78: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
-	33, // 79: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
-	38, // 80: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
-	70, // [70:81] is the sub-list for method output_type
-	59, // [59:70] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	8,  // 19: harborline.v1.StagesResponse.timing:type_name -> harborline.v1.Timing
+	52, // 20: harborline.v1.Query.args:type_name -> google.protobuf.Value
+	19, // 21: harborline.v1.ReadRequest.queries:type_name -> harborline.v1.Query
+	4,  // 22: harborline.v1.Reading.reason:type_name -> harborline.v1.Reason
+	52, // 23: harborline.v1.Reading.result:type_name -> google.protobuf.Value
+	53, // 24: harborline.v1.Reading.time:type_name -> google.protobuf.Timestamp
+	1,  // 25: harborline.v1.ReadResponse.label:type_name -> harborline.v1.Label
+	21, // 26: harborline.v1.ReadResponse.readings:type_name -> harborline.v1.Reading
+	43, // 27: harborline.v1.WatchResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	43, // 28: harborline.v1.HistoryResponse.outcomes:type_name -> harborline.v1.WatchResponse.Outcome
+	3,  // 29: harborline.v1.FetchRequest.place:type_name -> harborline.v1.Place
+	3,  // 30: harborline.v1.FetchRequest.more:type_name -> harborline.v1.Place
+	28, // 31: harborline.v1.FetchResponse.sections:type_name -> harborline.v1.Section
+	28, // 32: harborline.v1.FetchResponse.more:type_name -> harborline.v1.Section
+	33, // 33: harborline.v1.ExecutorRoots.roots:type_name -> harborline.v1.SlotRoot
+	34, // 34: harborline.v1.RootsResponse.executors:type_name -> harborline.v1.ExecutorRoots
+	38, // 35: harborline.v1.ChainStatus.migration:type_name -> harborline.v1.Migration
+	53, // 36: harborline.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	37, // 37: harborline.v1.StatusResponse.chains:type_name -> harborline.v1.ChainStatus
+	39, // 38: harborline.v1.StatusResponse.nodes:type_name -> harborline.v1.NodeStatus
+	53, // 39: harborline.v1.StatusResponse.clock:type_name -> google.protobuf.Timestamp
+	2,  // 40: harborline.v1.StatusResponse.closed:type_name -> harborline.v1.Refusal
+	2,  // 41: harborline.v1.StatusResponse.full:type_name -> harborline.v1.Refusal
+	44, // 42: harborline.v1.StreamRequest.submits:type_name -> harborline.v1.StreamRequest.Submit
+	45, // 43: harborline.v1.StreamRequest.reads:type_name -> harborline.v1.StreamRequest.Read
+	46, // 44: harborline.v1.StreamResponse.saved:type_name -> harborline.v1.StreamResponse.Saved
+	47, // 45: harborline.v1.StreamResponse.provisional:type_name -> harborline.v1.StreamResponse.Provisional
+	48, // 46: harborline.v1.StreamResponse.final:type_name -> harborline.v1.StreamResponse.Final
+	49, // 47: harborline.v1.StreamResponse.expired:type_name -> harborline.v1.StreamResponse.Expired
+	50, // 48: harborline.v1.StreamResponse.answered:type_name -> harborline.v1.StreamResponse.Answered
+	51, // 49: harborline.v1.StreamResponse.refused:type_name -> harborline.v1.StreamResponse.Refused
+	3,  // 50: harborline.v1.WatchResponse.Outcome.place:type_name -> harborline.v1.Place
+	4,  // 51: harborline.v1.WatchResponse.Outcome.reason:type_name -> harborline.v1.Reason
+	52, // 52: harborline.v1.WatchResponse.Outcome.result:type_name -> google.protobuf.Value
+	5,  // 53: harborline.v1.WatchResponse.Outcome.events:type_name -> harborline.v1.Event
+	53, // 54: harborline.v1.WatchResponse.Outcome.time:type_name -> google.protobuf.Timestamp
+	20, // 55: harborline.v1.StreamRequest.Read.request:type_name -> harborline.v1.ReadRequest
+	8,  // 56: harborline.v1.StreamResponse.Final.timing:type_name -> harborline.v1.Timing
+	9,  // 57: harborline.v1.StreamResponse.Final.log_proofs:type_name -> harborline.v1.LogProof
+	9,  // 58: harborline.v1.StreamResponse.Expired.log_proofs:type_name -> harborline.v1.LogProof
+	2,  // 59: harborline.v1.StreamResponse.Refused.refusal:type_name -> harborline.v1.Refusal
+	11, // 60: harborline.v1.GatewayService.Submit:input_type -> harborline.v1.SubmitRequest
+	13, // 61: harborline.v1.GatewayService.Follow:input_type -> harborline.v1.FollowRequest
+	41, // 62: harborline.v1.GatewayService.Stream:input_type -> harborline.v1.StreamRequest
+	15, // 63: harborline.v1.GatewayService.Lookup:input_type -> harborline.v1.LookupRequest
+	17, // 64: harborline.v1.GatewayService.Stages:input_type -> harborline.v1.StagesRequest
+	20, // 65: harborline.v1.GatewayService.Read:input_type -> harborline.v1.ReadRequest
+	23, // 66: harborline.v1.GatewayService.Watch:input_type -> harborline.v1.WatchRequest
+	25, // 67: harborline.v1.GatewayService.History:input_type -> harborline.v1.HistoryRequest
+	27, // 68: harborline.v1.GatewayService.Fetch:input_type -> harborline.v1.FetchRequest
+	30, // 69: harborline.v1.GatewayService.Slices:input_type -> harborline.v1.SlicesRequest
+	32, // 70: harborline.v1.GatewayService.Roots:input_type -> harborline.v1.RootsRequest
+	36, // 71: harborline.v1.GatewayService.Status:input_type -> harborline.v1.StatusRequest
+	12, // 72: harborline.v1.GatewayService.Submit:output_type -> harborline.v1.SubmitResponse
+	14, // 73: harborline.v1.GatewayService.Follow:output_type -> harborline.v1.FollowResponse
+	42, // 74: harborline.v1.GatewayService.Stream:output_type -> harborline.v1.StreamResponse
+	16, // 75: harborline.v1.GatewayService.Lookup:output_type -> harborline.v1.LookupResponse
+	18, // 76: harborline.v1.GatewayService.Stages:output_type -> harborline.v1.StagesResponse
+	22, // 77: harborline.v1.GatewayService.Read:output_type -> harborline.v1.ReadResponse
+	24, // 78: harborline.v1.GatewayService.Watch:output_type -> harborline.v1.WatchResponse
+	26, // 79: harborline.v1.GatewayService.History:output_type -> harborline.v1.HistoryResponse
+	29, // 80: harborline.v1.GatewayService.Fetch:output_type -> harborline.v1.FetchResponse
+	31, // 81: harborline.v1.GatewayService.Slices:output_type -> harborline.v1.SlicesResponse
+	35, // 82: harborline.v1.GatewayService.Roots:output_type -> harborline.v1.RootsResponse
+	40, // 83: harborline.v1.GatewayService.Status:output_type -> harborline.v1.StatusResponse
+	72, // [72:84] is the sub-list for method output_type
+	60, // [60:72] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_harborline_v1_gateway_proto_init() }
@@ -4325,23 +4424,23 @@ func file_harborline_v1_gateway_proto_init() {
 	if File_harborline_v1_gateway_proto != nil {
 		return
 	}
-	file_harborline_v1_gateway_proto_msgTypes[15].OneofWrappers = []any{
+	file_harborline_v1_gateway_proto_msgTypes[17].OneofWrappers = []any{
 		(*Query_Args)(nil),
 		(*Query_RawArgs)(nil),
 	}
-	file_harborline_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{
+	file_harborline_v1_gateway_proto_msgTypes[18].OneofWrappers = []any{
 		(*ReadRequest_Provisional)(nil),
 		(*ReadRequest_AtLeastSlot)(nil),
 		(*ReadRequest_ExactlySlot)(nil),
 	}
-	file_harborline_v1_gateway_proto_msgTypes[36].OneofWrappers = []any{}
+	file_harborline_v1_gateway_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_harborline_v1_gateway_proto_rawDesc), len(file_harborline_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,8 @@ const (
 	GatewayServiceStreamProcedure = "/harborline.v1.GatewayService/Stream"
 	// GatewayServiceLookupProcedure is the fully-qualified name of the GatewayService's Lookup RPC.
 	GatewayServiceLookupProcedure = "/harborline.v1.GatewayService/Lookup"
+	// GatewayServiceStagesProcedure is the fully-qualified name of the GatewayService's Stages RPC.
+	GatewayServiceStagesProcedure = "/harborline.v1.GatewayService/Stages"
 	// GatewayServiceReadProcedure is the fully-qualified name of the GatewayService's Read RPC.
 	GatewayServiceReadProcedure = "/harborline.v1.GatewayService/Read"
 	// GatewayServiceWatchProcedure is the fully-qualified name of the GatewayService's Watch RPC.
@@ -69,6 +71,8 @@ type GatewayServiceClient interface {
 	Stream(context.Context) (*connect.BidiStreamForClientSimple[v1.StreamRequest, v1.StreamResponse], error)
 	// Lookup asks a chain about an id, without waiting for an outcome.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
+	// Stages says how long a submission took, if this gateway has lately followed it to its end.
+	Stages(context.Context, *v1.StagesRequest) (*v1.StagesResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// Watch streams a chain's final outcomes and their events from a slot on: all of them, or those of an account or of some events.
@@ -119,6 +123,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceLookupProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("Lookup")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		stages: connect.NewClient[v1.StagesRequest, v1.StagesResponse](
+			httpClient,
+			baseURL+GatewayServiceStagesProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("Stages")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -179,6 +190,7 @@ type gatewayServiceClient struct {
 	follow  *connect.Client[v1.FollowRequest, v1.FollowResponse]
 	stream  *connect.Client[v1.StreamRequest, v1.StreamResponse]
 	lookup  *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	stages  *connect.Client[v1.StagesRequest, v1.StagesResponse]
 	read    *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	watch   *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	history *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
@@ -210,6 +222,15 @@ func (c *gatewayServiceClient) Stream(ctx context.Context) (*connect.BidiStreamF
 // Lookup calls harborline.v1.GatewayService.Lookup.
 func (c *gatewayServiceClient) Lookup(ctx context.Context, req *v1.LookupRequest) (*v1.LookupResponse, error) {
 	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Stages calls harborline.v1.GatewayService.Stages.
+func (c *gatewayServiceClient) Stages(ctx context.Context, req *v1.StagesRequest) (*v1.StagesResponse, error) {
+	response, err := c.stages.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -285,6 +306,8 @@ type GatewayServiceHandler interface {
 	Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error
 	// Lookup asks a chain about an id, without waiting for an outcome.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
+	// Stages says how long a submission took, if this gateway has lately followed it to its end.
+	Stages(context.Context, *v1.StagesRequest) (*v1.StagesResponse, error)
 	// Read asks one or several chains at one slot.
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// Watch streams a chain's final outcomes and their events from a slot on: all of them, or those of an account or of some events.
@@ -331,6 +354,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceLookupProcedure,
 		svc.Lookup,
 		connect.WithSchema(gatewayServiceMethods.ByName("Lookup")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceStagesHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceStagesProcedure,
+		svc.Stages,
+		connect.WithSchema(gatewayServiceMethods.ByName("Stages")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -392,6 +422,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceStreamHandler.ServeHTTP(w, r)
 		case GatewayServiceLookupProcedure:
 			gatewayServiceLookupHandler.ServeHTTP(w, r)
+		case GatewayServiceStagesProcedure:
+			gatewayServiceStagesHandler.ServeHTTP(w, r)
 		case GatewayServiceReadProcedure:
 			gatewayServiceReadHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchProcedure:
@@ -429,6 +461,10 @@ func (UnimplementedGatewayServiceHandler) Stream(context.Context, *connect.BidiS
 
 func (UnimplementedGatewayServiceHandler) Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Lookup is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) Stages(context.Context, *v1.StagesRequest) (*v1.StagesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("harborline.v1.GatewayService.Stages is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error) {

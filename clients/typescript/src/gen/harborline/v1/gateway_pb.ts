@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file harborline/v1/gateway.proto.
  */
 export const file_harborline_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEicgoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0SEQoJa2VwdF9zbG90GAUgASgEEg4KBmN1cnNvchgGIAEoCSIkCgVQbGFjZRIMCgRzbG90GAEgASgEEg0KBWJhdGNoGAIgASgNIjUKBlJlYXNvbhINCgVjYXVzZRgBIAEoCRIMCgRjb2RlGAIgASgJEg4KBmRldGFpbBgDIAEoCSI7CgVFdmVudBIMCgRuYW1lGAEgASgJEiQKBGRhdGEYAiABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUiigIKB091dGNvbWUSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIlCgZyZWFzb24YAyABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAQgASgJEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYBiADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50EhYKDnByb3Zlbl9vdXRjb21lGAcgASgMEhoKEnNpZ25lZF9hdHRlc3RhdGlvbhgIIAEoDBIoCgR0aW1lGAwgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJuCg5Qcm92aXNpb25hbExlZxINCgVjaGFpbhgBIAEoCRIlCgZyZWFzb24YAiABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhImCgZyZXN1bHQYAyABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUiggEKBlRpbWluZxITCgthY2NlcHRlZF91cxgBIAEoDRIRCglzZWFsZWRfdXMYAiABKA0SFAoMY2VydGlmaWVkX3VzGAMgASgNEhAKCHNhdmVkX3VzGAQgASgNEhYKDnByb3Zpc2lvbmFsX3VzGAUgASgNEhAKCGZpbmFsX3VzGAYgASgNIlQKCExvZ1Byb29mEhAKCGNoYWluX2lkGAEgASgNEiIKBGNvcHkYAiABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEhIKCnVudGlsX3Nsb3QYAyABKAQi+QIKCFByb2dyZXNzEgoKAmlkGAEgASgJEiMKBXN0YWdlGAIgASgOMhQuaGFyYm9ybGluZS52MS5TdGFnZRIjCgVwbGFjZRgDIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USMgoLcHJvdmlzaW9uYWwYBCADKAsyHS5oYXJib3JsaW5lLnYxLlByb3Zpc2lvbmFsTGVnEigKCG91dGNvbWVzGAUgAygLMhYuaGFyYm9ybGluZS52MS5PdXRjb21lEhcKD3NpZ25lZF9hYnNlbmNlcxgGIAMoDBIlCgZ0aW1pbmcYByABKAsyFS5oYXJib3JsaW5lLnYxLlRpbWluZxIrCgpsb2dfcHJvb2ZzGAggAygLMhcuaGFyYm9ybGluZS52MS5Mb2dQcm9vZhIlCgZyZWFzb24YCSABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAogASgJEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJLCg1TdWJtaXRSZXF1ZXN0EhIKCnN1Ym1pc3Npb24YASABKAwSJgoId2FpdF9mb3IYAiABKA4yFC5oYXJib3JsaW5lLnYxLlN0YWdlIjsKDlN1Ym1pdFJlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyIjCg1Gb2xsb3dSZXF1ZXN0EhIKCnN1Ym1pc3Npb24YASABKAwiOwoORm9sbG93UmVzcG9uc2USKQoIcHJvZ3Jlc3MYASABKAsyFy5oYXJib3JsaW5lLnYxLlByb2dyZXNzIjoKDUxvb2t1cFJlcXVlc3QSCgoCaWQYASABKAkSDQoFY2hhaW4YAiABKAkSDgoGaGVhZGVyGAMgASgMIjsKDkxvb2t1cFJlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyJtCgVRdWVyeRINCgVjaGFpbhgBIAEoCRIMCgRuYW1lGAIgASgJEiYKBGFyZ3MYAyABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWVIABISCghyYXdfYXJncxgEIAEoDEgAQgsKCWFyZ3VtZW50cyKrAQoLUmVhZFJlcXVlc3QSJQoHcXVlcmllcxgBIAMoCzIULmhhcmJvcmxpbmUudjEuUXVlcnkSFQoLcHJvdmlzaW9uYWwYAiABKAhIABIXCg1hdF9sZWFzdF9zbG90GAMgASgESAASFgoMZXhhY3RseV9zbG90GAQgASgESAASDAoEc2lnbhgFIAEoCBIWCg5jYW5vbmljYWxfb25seRgGIAEoCEIHCgVzdGF0ZSLFAQoHUmVhZGluZxINCgVjaGFpbhgBIAEoCRIMCgRzbG90GAIgASgEEgwKBHJvb3QYAyABKAkSJQoGcmVhc29uGAQgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SJgoGcmVzdWx0GAUgASgLMhYuZ29vZ2xlLnByb3RvYnVmLlZhbHVlEhYKDnNpZ25lZF9yZWFkaW5nGAYgASgMEigKBHRpbWUYByABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIoEBCgxSZWFkUmVzcG9uc2USIwoFbGFiZWwYASABKA4yFC5oYXJib3JsaW5lLnYxLkxhYmVsEgwKBHNsb3QYAiABKAQSKAoIcmVhZGluZ3MYAyADKAsyFi5oYXJib3JsaW5lLnYxLlJlYWRpbmcSFAoMZmluYWxfaGVhZGVyGA4gASgMIqIBCgxXYXRjaFJlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEhYKDmNhbm9uaWNhbF9vbmx5GAMgASgIEhEKCWZyb21fcGFnZRgEIAEoDRIOCgZjdXJzb3IYBSABKAkSDwoHYWNjb3VudBgGIAEoCRIOCgZldmVudHMYByADKAkSFAoMYmVnYW5fbXNfYWdvGAggASgNIuMDCg1XYXRjaFJlc3BvbnNlEhEKCWZyb21fc2xvdBgBIAEoBBISCgp1bnRpbF9zbG90GAIgASgEEjYKCG91dGNvbWVzGAMgAygLMiQuaGFyYm9ybGluZS52MS5XYXRjaFJlc3BvbnNlLk91dGNvbWUSEwoLc2lnbmVkX3NwYW4YBCABKAwSDAoEZGF0YRgFIAEoDBIUCgxmaW5hbF9oZWFkZXIYDiABKAwSEQoJbmV4dF9wYWdlGAYgASgNEgwKBG5leHQYByABKAkamAIKB091dGNvbWUSCgoCaWQYASABKAkSIwoFcGxhY2UYAiABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEgwKBHNsb3QYAyABKAQSJQoGcmVhc29uGAQgASgLMhUuaGFyYm9ybGluZS52MS5SZWFzb24SDwoHY3VscHJpdBgFIAEoCRImCgZyZXN1bHQYBiABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSJAoGZXZlbnRzGAcgAygLMhQuaGFyYm9ybGluZS52MS5FdmVudBIoCgR0aW1lGAggASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIOCgZzaWduZXIYCSABKAkSDgoGbWV0aG9kGAogASgJIosBCg5IaXN0b3J5UmVxdWVzdBINCgVjaGFpbhgBIAEoCRIPCgdhY2NvdW50GAIgASgJEg4KBmN1cnNvchgDIAEoCRINCgVsaW1pdBgEIAEoDRIUCgxvbGRlc3RfZmlyc3QYBSABKAgSDAoEc2lnbhgGIAEoCBIWCg5jYW5vbmljYWxfb25seRgHIAEoCCKvAQoPSGlzdG9yeVJlc3BvbnNlEjYKCG91dGNvbWVzGAEgAygLMiQuaGFyYm9ybGluZS52MS5XYXRjaFJlc3BvbnNlLk91dGNvbWUSDAoEbmV4dBgCIAEoCRIMCgRtb3JlGAMgASgIEgwKBHNsb3QYBCABKAQSFgoOc2lnbmVkX2xpc3RpbmcYBSABKAwSDAoEZGF0YRgGIAEoDBIUCgxmaW5hbF9oZWFkZXIYDiABKAwimwEKDEZldGNoUmVxdWVzdBIjCgVwbGFjZRgBIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDgoGY2hhaW5zGAIgAygJEgoKAmlkGAMgASgJEhEKCXNsb3Rfb25seRgEIAEoCBIiCgRtb3JlGAUgAygLMhQuaGFyYm9ybGluZS52MS5QbGFjZRITCgtldmVyeV9zaGFyZBgGIAEoCCI9CgdTZWN0aW9uEg0KBWNoYWluGAEgASgJEgwKBGRhdGEYAiABKAwSFQoNaW52YWxpZF9wcm9vZhgDIAEoDCKfAQoNRmV0Y2hSZXNwb25zZRIUCgxwcm92ZW5fc2xpY2UYASABKAwSKAoIc2VjdGlvbnMYAiADKAsyFi5oYXJib3JsaW5lLnYxLlNlY3Rpb24SEgoKc3VibWlzc2lvbhgDIAEoDBIkCgRtb3JlGAQgAygLMhYuaGFyYm9ybGluZS52MS5TZWN0aW9uEhQKDGZpbmFsX2hlYWRlchgOIAEoDCIsCg1TbGljZXNSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQiJwoOU2xpY2VzUmVzcG9uc2USFQoNcHJvdmVuX3NsaWNlcxgBIAEoDCI/CgxSb290c1JlcXVlc3QSDQoFY2hhaW4YASABKAkSEQoJZnJvbV9zbG90GAIgASgEEg0KBWxpbWl0GAMgASgNIiYKCFNsb3RSb290EgwKBHNsb3QYASABKAQSDAoEcm9vdBgCIAEoCSKtAQoNRXhlY3V0b3JSb290cxIQCghhbnN3ZXJlZBgBIAEoCBISCgpzaW5jZV9zbG90GAIgASgEEhEKCWhlYWRfc2xvdBgDIAEoBBIRCglvcGVuX2xlZ3MYBCABKA0SFgoObW9zdF9vcGVuX2xlZ3MYBSABKA0SJgoFcm9vdHMYBiADKAsyFy5oYXJib3JsaW5lLnYxLlNsb3RSb290EhAKCG91dGNvbWVzGAcgASgEIkAKDVJvb3RzUmVzcG9uc2USLwoJZXhlY3V0b3JzGAEgAygLMhwuaGFyYm9ybGluZS52MS5FeGVjdXRvclJvb3RzIg8KDVN0YXR1c1JlcXVlc3QiqgEKC0NoYWluU3RhdHVzEgwKBG5hbWUYASABKAkSEQoJbGFnX3Nsb3RzGAIgASgEEg8KB2xhZ2dpbmcYAyABKAgSDAoEc2hlZBgEIAEoARITCgtzdGF0ZV9ieXRlcxgFIAEoBBIZChFzdGF0ZV9saW1pdF9ieXRlcxgGIAEoBBIrCgltaWdyYXRpb24YByABKAsyGC5oYXJib3JsaW5lLnYxLk1pZ3JhdGlvbiJMCglNaWdyYXRpb24SEgoKc2luY2Vfc2xvdBgBIAEoBBIMCgRzdGVwGAIgASgNEg8KB3Zpc2l0ZWQYAyABKAQSDAoEbGVmdBgEIAEoBCLWAQoKTm9kZVN0YXR1cxIMCgRuYW1lGAEgASgJEhEKCWFuc3dlcmluZxgCIAEoCBIQCghvdXRkYXRlZBgDIAEoCBIPCgd1bnJlYWR5GAQgASgIEhUKDWFyY2hpdmVfZmF1bHQYBSABKAgSFwoPYXJjaGl2ZV9jcm93ZGVkGAYgASgIEhMKC2JhY2tmaWxsaW5nGAcgASgIEhsKE2FyY2hpdmVfdW5yZWFkX2RheXMYCCABKA0SDAoEem9uZRgJIAEoCRIUCgxuZXdlc3RfcnVsZXMYDyABKA0i8AMKDlN0YXR1c1Jlc3BvbnNlEhIKCm5ldHdvcmtfaWQYASABKAkSDQoFcmVhZHkYAiABKAgSDAoEc2xvdBgDIAEoBBIoCgR0aW1lGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIRCglpbl9mbGlnaHQYBSABKAQSKgoGY2hhaW5zGAYgAygLMhouaGFyYm9ybGluZS52MS5DaGFpblN0YXR1cxIoCgVub2RlcxgHIAMoCzIZLmhhcmJvcmxpbmUudjEuTm9kZVN0YXR1cxIUCgxsaW5rX3ZlcnNpb24YCCABKA0SKQoFY2xvY2sYCSABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEiYKBmNsb3NlZBgKIAEoCzIWLmhhcmJvcmxpbmUudjEuUmVmdXNhbBIRCgRzZWF0GAsgASgNSACIAQESDAoEem9uZRgMIAEoCRITCgtjb25uZWN0aW9ucxgUIAEoDRIYChBjb25uZWN0aW9uX2xpbWl0GBUgASgNEiQKBGZ1bGwYFiABKAsyFi5oYXJib3JsaW5lLnYxLlJlZnVzYWwSHAoUc2xvd19jZXJ0aWZpY2F0ZXNfbXMYFyABKA0SFAoMbmV3ZXN0X3J1bGVzGB4gASgNQgcKBV9zZWF0IpgCCg1TdHJlYW1SZXF1ZXN0EjQKB3N1Ym1pdHMYASADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlcXVlc3QuU3VibWl0EjAKBXJlYWRzGAIgAygLMiEuaGFyYm9ybGluZS52MS5TdHJlYW1SZXF1ZXN0LlJlYWQSDwoHY2FuY2VscxgDIAMoBBIMCgRwaW5nGAQgASgEGj4KBlN1Ym1pdBILCgN0YWcYASABKAQSEgoKc3VibWlzc2lvbhgCIAEoDBITCgtwcm92aXNpb25hbBgDIAEoCBpACgRSZWFkEgsKA3RhZxgBIAEoBBIrCgdyZXF1ZXN0GAIgASgLMhouaGFyYm9ybGluZS52MS5SZWFkUmVxdWVzdCK3BwoOU3RyZWFtUmVzcG9uc2USDAoEcG9uZxgBIAEoBBIyCgVzYXZlZBgCIAMoCzIjLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuU2F2ZWQSPgoLcHJvdmlzaW9uYWwYAyADKAsyKS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlByb3Zpc2lvbmFsEhsKE3NpZ25lZF9hdHRlc3RhdGlvbnMYBCADKAwSMgoFZmluYWwYBSADKAsyIy5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkZpbmFsEjYKB2V4cGlyZWQYBiADKAsyJS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkV4cGlyZWQSOAoIYW5zd2VyZWQYByADKAsyJi5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLkFuc3dlcmVkEjYKB3JlZnVzZWQYCCADKAsyJS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlLlJlZnVzZWQSFAoMZmluYWxfaGVhZGVyGA4gASgMEhgKEHJlZ2lzdHJ5X2NoYW5nZXMYDyABKA0aMQoFU2F2ZWQSCwoDdGFnGAEgASgEEgwKBHNsb3QYAiABKAQSDQoFYmF0Y2gYAyABKA0aQQoLUHJvdmlzaW9uYWwSCwoDdGFnGAEgASgEEhAKCGNoYWluX2lkGAIgASgNEhMKC3Byb3Zpc2lvbmFsGAMgASgMGrABCgVGaW5hbBILCgN0YWcYASABKAQSFwoPcHJvdmVuX291dGNvbWVzGAIgAygMEhQKDGF0dGVzdGF0aW9ucxgDIAMoDRIlCgZ0aW1pbmcYBCABKAsyFS5oYXJib3JsaW5lLnYxLlRpbWluZxIXCg9zaWduZWRfYWJzZW5jZXMYBSADKAwSKwoKbG9nX3Byb29mcxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YaXAoHRXhwaXJlZBILCgN0YWcYASABKAQSFwoPc2lnbmVkX2Fic2VuY2VzGAIgAygMEisKCmxvZ19wcm9vZnMYAyADKAsyFy5oYXJib3JsaW5lLnYxLkxvZ1Byb29mGjAKCEFuc3dlcmVkEgsKA3RhZxgBIAEoBBIXCg9zaWduZWRfcmVhZGluZ3MYAiADKAwaPwoHUmVmdXNlZBILCgN0YWcYASABKAQSJwoHcmVmdXNhbBgCIAEoCzIWLmhhcmJvcmxpbmUudjEuUmVmdXNhbCpqCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESFQoRU1RBR0VfUFJPVklTSU9OQUwQAhIPCgtTVEFHRV9GSU5BTBADEhEKDVNUQUdFX0VYUElSRUQQBCpGCgVMYWJlbBIVChFMQUJFTF9VTlNQRUNJRklFRBAAEg8KC0xBQkVMX0ZJTkFMEAESFQoRTEFCRUxfUFJPVklTSU9OQUwQAjLBBgoOR2F0ZXdheVNlcnZpY2USSgoGU3VibWl0EhwuaGFyYm9ybGluZS52MS5TdWJtaXRSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdWJtaXRSZXNwb25zZSIDkAICEkcKBkZvbGxvdxIcLmhhcmJvcmxpbmUudjEuRm9sbG93UmVxdWVzdBodLmhhcmJvcmxpbmUudjEuRm9sbG93UmVzcG9uc2UwARJJCgZTdHJlYW0SHC5oYXJib3JsaW5lLnYxLlN0cmVhbVJlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlc3BvbnNlKAEwARJKCgZMb29rdXASHC5oYXJib3JsaW5lLnYxLkxvb2t1cFJlcXVlc3QaHS5oYXJib3JsaW5lLnYxLkxvb2t1cFJlc3BvbnNlIgOQAgESRAoEUmVhZBIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QaGy5oYXJib3JsaW5lLnYxLlJlYWRSZXNwb25zZSIDkAIBEkQKBVdhdGNoEhsuaGFyYm9ybGluZS52MS5XYXRjaFJlcXVlc3QaHC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UwARJNCgdIaXN0b3J5Eh0uaGFyYm9ybGluZS52MS5IaXN0b3J5UmVxdWVzdBoeLmhhcmJvcmxpbmUudjEuSGlzdG9yeVJlc3BvbnNlIgOQAgESRwoFRmV0Y2gSGy5oYXJib3JsaW5lLnYxLkZldGNoUmVxdWVzdBocLmhhcmJvcmxpbmUudjEuRmV0Y2hSZXNwb25zZSIDkAIBEkoKBlNsaWNlcxIcLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVzcG9uc2UiA5ACARJHCgVSb290cxIbLmhhcmJvcmxpbmUudjEuUm9vdHNSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5Sb290c1Jlc3BvbnNlIgOQAgESSgoGU3RhdHVzEhwuaGFyYm9ybGluZS52MS5TdGF0dXNSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBQkBaPmhhcmJvcmxpbmUuZXhhbXBsZS9oYXJib3JsaW5lL3Byb3RvL2hhcmJvcmxpbmUvdjE7aGFyYm9ybGluZXYxYgZwcm90bzM", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
+  fileDesc("ChtoYXJib3JsaW5lL3YxL2dhdGV3YXkucHJvdG8SDWhhcmJvcmxpbmUudjEicgoHUmVmdXNhbBIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSDQoFY2hhaW4YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0SEQoJa2VwdF9zbG90GAUgASgEEg4KBmN1cnNvchgGIAEoCSIkCgVQbGFjZRIMCgRzbG90GAEgASgEEg0KBWJhdGNoGAIgASgNIjUKBlJlYXNvbhINCgVjYXVzZRgBIAEoCRIMCgRjb2RlGAIgASgJEg4KBmRldGFpbBgDIAEoCSI7CgVFdmVudBIMCgRuYW1lGAEgASgJEiQKBGRhdGEYAiABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUiigIKB091dGNvbWUSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBBIlCgZyZWFzb24YAyABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAQgASgJEiYKBnJlc3VsdBgFIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYBiADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50EhYKDnByb3Zlbl9vdXRjb21lGAcgASgMEhoKEnNpZ25lZF9hdHRlc3RhdGlvbhgIIAEoDBIoCgR0aW1lGAwgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJuCg5Qcm92aXNpb25hbExlZxINCgVjaGFpbhgBIAEoCRIlCgZyZWFzb24YAiABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhImCgZyZXN1bHQYAyABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUiggEKBlRpbWluZxITCgthY2NlcHRlZF91cxgBIAEoDRIRCglzZWFsZWRfdXMYAiABKA0SFAoMY2VydGlmaWVkX3VzGAMgASgNEhAKCHNhdmVkX3VzGAQgASgNEhYKDnByb3Zpc2lvbmFsX3VzGAUgASgNEhAKCGZpbmFsX3VzGAYgASgNIlQKCExvZ1Byb29mEhAKCGNoYWluX2lkGAEgASgNEiIKBGNvcHkYAiABKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEhIKCnVudGlsX3Nsb3QYAyABKAQi+QIKCFByb2dyZXNzEgoKAmlkGAEgASgJEiMKBXN0YWdlGAIgASgOMhQuaGFyYm9ybGluZS52MS5TdGFnZRIjCgVwbGFjZRgDIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USMgoLcHJvdmlzaW9uYWwYBCADKAsyHS5oYXJib3JsaW5lLnYxLlByb3Zpc2lvbmFsTGVnEigKCG91dGNvbWVzGAUgAygLMhYuaGFyYm9ybGluZS52MS5PdXRjb21lEhcKD3NpZ25lZF9hYnNlbmNlcxgGIAMoDBIlCgZ0aW1pbmcYByABKAsyFS5oYXJib3JsaW5lLnYxLlRpbWluZxIrCgpsb2dfcHJvb2ZzGAggAygLMhcuaGFyYm9ybGluZS52MS5Mb2dQcm9vZhIlCgZyZWFzb24YCSABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAogASgJEhQKDGZpbmFsX2hlYWRlchgOIAEoDCJLCg1TdWJtaXRSZXF1ZXN0EhIKCnN1Ym1pc3Npb24YASABKAwSJgoId2FpdF9mb3IYAiABKA4yFC5oYXJib3JsaW5lLnYxLlN0YWdlIjsKDlN1Ym1pdFJlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyIjCg1Gb2xsb3dSZXF1ZXN0EhIKCnN1Ym1pc3Npb24YASABKAwiOwoORm9sbG93UmVzcG9uc2USKQoIcHJvZ3Jlc3MYASABKAsyFy5oYXJib3JsaW5lLnYxLlByb2dyZXNzIjoKDUxvb2t1cFJlcXVlc3QSCgoCaWQYASABKAkSDQoFY2hhaW4YAiABKAkSDgoGaGVhZGVyGAMgASgMIjsKDkxvb2t1cFJlc3BvbnNlEikKCHByb2dyZXNzGAEgASgLMhcuaGFyYm9ybGluZS52MS5Qcm9ncmVzcyIbCg1TdGFnZXNSZXF1ZXN0EgoKAmlkGAEgASgJIjcKDlN0YWdlc1Jlc3BvbnNlEiUKBnRpbWluZxgBIAEoCzIVLmhhcmJvcmxpbmUudjEuVGltaW5nIm0KBVF1ZXJ5Eg0KBWNoYWluGAEgASgJEgwKBG5hbWUYAiABKAkSJgoEYXJncxgDIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZUgAEhIKCHJhd19hcmdzGAQgASgMSABCCwoJYXJndW1lbnRzIqsBCgtSZWFkUmVxdWVzdBIlCgdxdWVyaWVzGAEgAygLMhQuaGFyYm9ybGluZS52MS5RdWVyeRIVCgtwcm92aXNpb25hbBgCIAEoCEgAEhcKDWF0X2xlYXN0X3Nsb3QYAyABKARIABIWCgxleGFjdGx5X3Nsb3QYBCABKARIABIMCgRzaWduGAUgASgIEhYKDmNhbm9uaWNhbF9vbmx5GAYgASgIQgcKBXN0YXRlIsUBCgdSZWFkaW5nEg0KBWNoYWluGAEgASgJEgwKBHNsb3QYAiABKAQSDAoEcm9vdBgDIAEoCRIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhImCgZyZXN1bHQYBSABKAsyFi5nb29nbGUucHJvdG9idWYuVmFsdWUSFgoOc2lnbmVkX3JlYWRpbmcYBiABKAwSKAoEdGltZRgHIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAigQEKDFJlYWRSZXNwb25zZRIjCgVsYWJlbBgBIAEoDjIULmhhcmJvcmxpbmUudjEuTGFiZWwSDAoEc2xvdBgCIAEoBBIoCghyZWFkaW5ncxgDIAMoCzIWLmhhcmJvcmxpbmUudjEuUmVhZGluZxIUCgxmaW5hbF9oZWFkZXIYDiABKAwiogEKDFdhdGNoUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIRCglmcm9tX3Nsb3QYAiABKAQSFgoOY2Fub25pY2FsX29ubHkYAyABKAgSEQoJZnJvbV9wYWdlGAQgASgNEg4KBmN1cnNvchgFIAEoCRIPCgdhY2NvdW50GAYgASgJEg4KBmV2ZW50cxgHIAMoCRIUCgxiZWdhbl9tc19hZ28YCCABKA0i4wMKDVdhdGNoUmVzcG9uc2USEQoJZnJvbV9zbG90GAEgASgEEhIKCnVudGlsX3Nsb3QYAiABKAQSNgoIb3V0Y29tZXMYAyADKAsyJC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UuT3V0Y29tZRITCgtzaWduZWRfc3BhbhgEIAEoDBIMCgRkYXRhGAUgASgMEhQKDGZpbmFsX2hlYWRlchgOIAEoDBIRCgluZXh0X3BhZ2UYBiABKA0SDAoEbmV4dBgHIAEoCRqYAgoHT3V0Y29tZRIKCgJpZBgBIAEoCRIjCgVwbGFjZRgCIAEoCzIULmhhcmJvcmxpbmUudjEuUGxhY2USDAoEc2xvdBgDIAEoBBIlCgZyZWFzb24YBCABKAsyFS5oYXJib3JsaW5lLnYxLlJlYXNvbhIPCgdjdWxwcml0GAUgASgJEiYKBnJlc3VsdBgGIAEoCzIWLmdvb2dsZS5wcm90b2J1Zi5WYWx1ZRIkCgZldmVudHMYByADKAsyFC5oYXJib3JsaW5lLnYxLkV2ZW50EigKBHRpbWUYCCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg4KBnNpZ25lchgJIAEoCRIOCgZtZXRob2QYCiABKAkiiwEKDkhpc3RvcnlSZXF1ZXN0Eg0KBWNoYWluGAEgASgJEg8KB2FjY291bnQYAiABKAkSDgoGY3Vyc29yGAMgASgJEg0KBWxpbWl0GAQgASgNEhQKDG9sZGVzdF9maXJzdBgFIAEoCBIMCgRzaWduGAYgASgIEhYKDmNhbm9uaWNhbF9vbmx5GAcgASgIIq8BCg9IaXN0b3J5UmVzcG9uc2USNgoIb3V0Y29tZXMYASADKAsyJC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UuT3V0Y29tZRIMCgRuZXh0GAIgASgJEgwKBG1vcmUYAyABKAgSDAoEc2xvdBgEIAEoBBIWCg5zaWduZWRfbGlzdGluZxgFIAEoDBIMCgRkYXRhGAYgASgMEhQKDGZpbmFsX2hlYWRlchgOIAEoDCKbAQoMRmV0Y2hSZXF1ZXN0EiMKBXBsYWNlGAEgASgLMhQuaGFyYm9ybGluZS52MS5QbGFjZRIOCgZjaGFpbnMYAiADKAkSCgoCaWQYAyABKAkSEQoJc2xvdF9vbmx5GAQgASgIEiIKBG1vcmUYBSADKAsyFC5oYXJib3JsaW5lLnYxLlBsYWNlEhMKC2V2ZXJ5X3NoYXJkGAYgASgIIj0KB1NlY3Rpb24SDQoFY2hhaW4YASABKAkSDAoEZGF0YRgCIAEoDBIVCg1pbnZhbGlkX3Byb29mGAMgASgMIp8BCg1GZXRjaFJlc3BvbnNlEhQKDHByb3Zlbl9zbGljZRgBIAEoDBIoCghzZWN0aW9ucxgCIAMoCzIWLmhhcmJvcmxpbmUudjEuU2VjdGlvbhISCgpzdWJtaXNzaW9uGAMgASgMEiQKBG1vcmUYBCADKAsyFi5oYXJib3JsaW5lLnYxLlNlY3Rpb24SFAoMZmluYWxfaGVhZGVyGA4gASgMIiwKDVNsaWNlc1JlcXVlc3QSDQoFY2hhaW4YASABKAkSDAoEc2xvdBgCIAEoBCInCg5TbGljZXNSZXNwb25zZRIVCg1wcm92ZW5fc2xpY2VzGAEgASgMIj8KDFJvb3RzUmVxdWVzdBINCgVjaGFpbhgBIAEoCRIRCglmcm9tX3Nsb3QYAiABKAQSDQoFbGltaXQYAyABKA0iJgoIU2xvdFJvb3QSDAoEc2xvdBgBIAEoBBIMCgRyb290GAIgASgJIq0BCg1FeGVjdXRvclJvb3RzEhAKCGFuc3dlcmVkGAEgASgIEhIKCnNpbmNlX3Nsb3QYAiABKAQSEQoJaGVhZF9zbG90GAMgASgEEhEKCW9wZW5fbGVncxgEIAEoDRIWCg5tb3N0X29wZW5fbGVncxgFIAEoDRImCgVyb290cxgGIAMoCzIXLmhhcmJvcmxpbmUudjEuU2xvdFJvb3QSEAoIb3V0Y29tZXMYByABKAQiQAoNUm9vdHNSZXNwb25zZRIvCglleGVjdXRvcnMYASADKAsyHC5oYXJib3JsaW5lLnYxLkV4ZWN1dG9yUm9vdHMiDwoNU3RhdHVzUmVxdWVzdCKqAQoLQ2hhaW5TdGF0dXMSDAoEbmFtZRgBIAEoCRIRCglsYWdfc2xvdHMYAiABKAQSDwoHbGFnZ2luZxgDIAEoCBIMCgRzaGVkGAQgASgBEhMKC3N0YXRlX2J5dGVzGAUgASgEEhkKEXN0YXRlX2xpbWl0X2J5dGVzGAYgASgEEisKCW1pZ3JhdGlvbhgHIAEoCzIYLmhhcmJvcmxpbmUudjEuTWlncmF0aW9uIkwKCU1pZ3JhdGlvbhISCgpzaW5jZV9zbG90GAEgASgEEgwKBHN0ZXAYAiABKA0SDwoHdmlzaXRlZBgDIAEoBBIMCgRsZWZ0GAQgASgEItYBCgpOb2RlU3RhdHVzEgwKBG5hbWUYASABKAkSEQoJYW5zd2VyaW5nGAIgASgIEhAKCG91dGRhdGVkGAMgASgIEg8KB3VucmVhZHkYBCABKAgSFQoNYXJjaGl2ZV9mYXVsdBgFIAEoCBIXCg9hcmNoaXZlX2Nyb3dkZWQYBiABKAgSEwoLYmFja2ZpbGxpbmcYByABKAgSGwoTYXJjaGl2ZV91bnJlYWRfZGF5cxgIIAEoDRIMCgR6b25lGAkgASgJEhQKDG5ld2VzdF9ydWxlcxgPIAEoDSLwAwoOU3RhdHVzUmVzcG9uc2USEgoKbmV0d29ya19pZBgBIAEoCRINCgVyZWFkeRgCIAEoCBIMCgRzbG90GAMgASgEEigKBHRpbWUYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCWluX2ZsaWdodBgFIAEoBBIqCgZjaGFpbnMYBiADKAsyGi5oYXJib3JsaW5lLnYxLkNoYWluU3RhdHVzEigKBW5vZGVzGAcgAygLMhkuaGFyYm9ybGluZS52MS5Ob2RlU3RhdHVzEhQKDGxpbmtfdmVyc2lvbhgIIAEoDRIpCgVjbG9jaxgJIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASJgoGY2xvc2VkGAogASgLMhYuaGFyYm9ybGluZS52MS5SZWZ1c2FsEhEKBHNlYXQYCyABKA1IAIgBARIMCgR6b25lGAwgASgJEhMKC2Nvbm5lY3Rpb25zGBQgASgNEhgKEGNvbm5lY3Rpb25fbGltaXQYFSABKA0SJAoEZnVsbBgWIAEoCzIWLmhhcmJvcmxpbmUudjEuUmVmdXNhbBIcChRzbG93X2NlcnRpZmljYXRlc19tcxgXIAEoDRIUCgxuZXdlc3RfcnVsZXMYHiABKA1CBwoFX3NlYXQimAIKDVN0cmVhbVJlcXVlc3QSNAoHc3VibWl0cxgBIAMoCzIjLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVxdWVzdC5TdWJtaXQSMAoFcmVhZHMYAiADKAsyIS5oYXJib3JsaW5lLnYxLlN0cmVhbVJlcXVlc3QuUmVhZBIPCgdjYW5jZWxzGAMgAygEEgwKBHBpbmcYBCABKAQaPgoGU3VibWl0EgsKA3RhZxgBIAEoBBISCgpzdWJtaXNzaW9uGAIgASgMEhMKC3Byb3Zpc2lvbmFsGAMgASgIGkAKBFJlYWQSCwoDdGFnGAEgASgEEisKB3JlcXVlc3QYAiABKAsyGi5oYXJib3JsaW5lLnYxLlJlYWRSZXF1ZXN0IrcHCg5TdHJlYW1SZXNwb25zZRIMCgRwb25nGAEgASgEEjIKBXNhdmVkGAIgAygLMiMuaGFyYm9ybGluZS52MS5TdHJlYW1SZXNwb25zZS5TYXZlZBI+Cgtwcm92aXNpb25hbBgDIAMoCzIpLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuUHJvdmlzaW9uYWwSGwoTc2lnbmVkX2F0dGVzdGF0aW9ucxgEIAMoDBIyCgVmaW5hbBgFIAMoCzIjLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuRmluYWwSNgoHZXhwaXJlZBgGIAMoCzIlLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuRXhwaXJlZBI4CghhbnN3ZXJlZBgHIAMoCzImLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuQW5zd2VyZWQSNgoHcmVmdXNlZBgIIAMoCzIlLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UuUmVmdXNlZBIUCgxmaW5hbF9oZWFkZXIYDiABKAwSGAoQcmVnaXN0cnlfY2hhbmdlcxgPIAEoDRoxCgVTYXZlZBILCgN0YWcYASABKAQSDAoEc2xvdBgCIAEoBBINCgViYXRjaBgDIAEoDRpBCgtQcm92aXNpb25hbBILCgN0YWcYASABKAQSEAoIY2hhaW5faWQYAiABKA0SEwoLcHJvdmlzaW9uYWwYAyABKAwasAEKBUZpbmFsEgsKA3RhZxgBIAEoBBIXCg9wcm92ZW5fb3V0Y29tZXMYAiADKAwSFAoMYXR0ZXN0YXRpb25zGAMgAygNEiUKBnRpbWluZxgEIAEoCzIVLmhhcmJvcmxpbmUudjEuVGltaW5nEhcKD3NpZ25lZF9hYnNlbmNlcxgFIAMoDBIrCgpsb2dfcHJvb2ZzGAYgAygLMhcuaGFyYm9ybGluZS52MS5Mb2dQcm9vZhpcCgdFeHBpcmVkEgsKA3RhZxgBIAEoBBIXCg9zaWduZWRfYWJzZW5jZXMYAiADKAwSKwoKbG9nX3Byb29mcxgDIAMoCzIXLmhhcmJvcmxpbmUudjEuTG9nUHJvb2YaMAoIQW5zd2VyZWQSCwoDdGFnGAEgASgEEhcKD3NpZ25lZF9yZWFkaW5ncxgCIAMoDBo/CgdSZWZ1c2VkEgsKA3RhZxgBIAEoBBInCgdyZWZ1c2FsGAIgASgLMhYuaGFyYm9ybGluZS52MS5SZWZ1c2FsKmoKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIVChFTVEFHRV9QUk9WSVNJT05BTBACEg8KC1NUQUdFX0ZJTkFMEAMSEQoNU1RBR0VfRVhQSVJFRBAEKkYKBUxhYmVsEhUKEUxBQkVMX1VOU1BFQ0lGSUVEEAASDwoLTEFCRUxfRklOQUwQARIVChFMQUJFTF9QUk9WSVNJT05BTBACMo0HCg5HYXRld2F5U2VydmljZRJKCgZTdWJtaXQSHC5oYXJib3JsaW5lLnYxLlN1Ym1pdFJlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN1Ym1pdFJlc3BvbnNlIgOQAgISRwoGRm9sbG93EhwuaGFyYm9ybGluZS52MS5Gb2xsb3dSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5Gb2xsb3dSZXNwb25zZTABEkkKBlN0cmVhbRIcLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU3RyZWFtUmVzcG9uc2UoATABEkoKBkxvb2t1cBIcLmhhcmJvcmxpbmUudjEuTG9va3VwUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuTG9va3VwUmVzcG9uc2UiA5ACARJKCgZTdGFnZXMSHC5oYXJib3JsaW5lLnYxLlN0YWdlc1JlcXVlc3QaHS5oYXJib3JsaW5lLnYxLlN0YWdlc1Jlc3BvbnNlIgOQAgESRAoEUmVhZBIaLmhhcmJvcmxpbmUudjEuUmVhZFJlcXVlc3QaGy5oYXJib3JsaW5lLnYxLlJlYWRSZXNwb25zZSIDkAIBEkQKBVdhdGNoEhsuaGFyYm9ybGluZS52MS5XYXRjaFJlcXVlc3QaHC5oYXJib3JsaW5lLnYxLldhdGNoUmVzcG9uc2UwARJNCgdIaXN0b3J5Eh0uaGFyYm9ybGluZS52MS5IaXN0b3J5UmVxdWVzdBoeLmhhcmJvcmxpbmUudjEuSGlzdG9yeVJlc3BvbnNlIgOQAgESRwoFRmV0Y2gSGy5oYXJib3JsaW5lLnYxLkZldGNoUmVxdWVzdBocLmhhcmJvcmxpbmUudjEuRmV0Y2hSZXNwb25zZSIDkAIBEkoKBlNsaWNlcxIcLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVxdWVzdBodLmhhcmJvcmxpbmUudjEuU2xpY2VzUmVzcG9uc2UiA5ACARJHCgVSb290cxIbLmhhcmJvcmxpbmUudjEuUm9vdHNSZXF1ZXN0GhwuaGFyYm9ybGluZS52MS5Sb290c1Jlc3BvbnNlIgOQAgESSgoGU3RhdHVzEhwuaGFyYm9ybGluZS52MS5TdGF0dXNSZXF1ZXN0Gh0uaGFyYm9ybGluZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBQkBaPmhhcmJvcmxpbmUuZXhhbXBsZS9oYXJib3JsaW5lL3Byb3RvL2hhcmJvcmxpbmUvdjE7aGFyYm9ybGluZXYxYgZwcm90bzM", [file_google_protobuf_struct, file_google_protobuf_timestamp]);
 
 /**
  * Refusal is the detail of every error that a gateway gives.
@@ -534,6 +534,42 @@ export const LookupResponseSchema: GenMessage<LookupResponse> = /*@__PURE__*/
   messageDesc(file_harborline_v1_gateway, 14);
 
 /**
+ * @generated from message harborline.v1.StagesRequest
+ */
+export type StagesRequest = Message<"harborline.v1.StagesRequest"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+};
+
+/**
+ * Describes the message harborline.v1.StagesRequest.
+ * Use `create(StagesRequestSchema)` to create a new message.
+ */
+export const StagesRequestSchema: GenMessage<StagesRequest> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 15);
+
+/**
+ * @generated from message harborline.v1.StagesResponse
+ */
+export type StagesResponse = Message<"harborline.v1.StagesResponse"> & {
+  /**
+   * Not set if the gateway did not follow the submission, or has forgotten it.
+   *
+   * @generated from field: harborline.v1.Timing timing = 1;
+   */
+  timing?: Timing | undefined;
+};
+
+/**
+ * Describes the message harborline.v1.StagesResponse.
+ * Use `create(StagesResponseSchema)` to create a new message.
+ */
+export const StagesResponseSchema: GenMessage<StagesResponse> = /*@__PURE__*/
+  messageDesc(file_harborline_v1_gateway, 16);
+
+/**
  * @generated from message harborline.v1.Query
  */
 export type Query = Message<"harborline.v1.Query"> & {
@@ -572,7 +608,7 @@ export type Query = Message<"harborline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 15);
+  messageDesc(file_harborline_v1_gateway, 17);
 
 /**
  * ReadRequest by default sees final state no older than any outcome that any client was told before it began.
@@ -630,7 +666,7 @@ export type ReadRequest = Message<"harborline.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 16);
+  messageDesc(file_harborline_v1_gateway, 18);
 
 /**
  * @generated from message harborline.v1.Reading
@@ -683,7 +719,7 @@ export type Reading = Message<"harborline.v1.Reading"> & {
  * Use `create(ReadingSchema)` to create a new message.
  */
 export const ReadingSchema: GenMessage<Reading> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 17);
+  messageDesc(file_harborline_v1_gateway, 19);
 
 /**
  * @generated from message harborline.v1.ReadResponse
@@ -719,7 +755,7 @@ export type ReadResponse = Message<"harborline.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 18);
+  messageDesc(file_harborline_v1_gateway, 20);
 
 /**
  * @generated from message harborline.v1.WatchRequest
@@ -785,7 +821,7 @@ export type WatchRequest = Message<"harborline.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 19);
+  messageDesc(file_harborline_v1_gateway, 21);
 
 /**
  * WatchResponse is a span: every outcome that became final in some slots, which may be none. Each span starts where
@@ -855,7 +891,7 @@ export type WatchResponse = Message<"harborline.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 20);
+  messageDesc(file_harborline_v1_gateway, 22);
 
 /**
  * @generated from message harborline.v1.WatchResponse.Outcome
@@ -923,7 +959,7 @@ export type WatchResponse_Outcome = Message<"harborline.v1.WatchResponse.Outcome
  * Use `create(WatchResponse_OutcomeSchema)` to create a new message.
  */
 export const WatchResponse_OutcomeSchema: GenMessage<WatchResponse_Outcome> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 20, 0);
+  messageDesc(file_harborline_v1_gateway, 22, 0);
 
 /**
  * @generated from message harborline.v1.HistoryRequest
@@ -980,7 +1016,7 @@ export type HistoryRequest = Message<"harborline.v1.HistoryRequest"> & {
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
 export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 21);
+  messageDesc(file_harborline_v1_gateway, 23);
 
 /**
  * HistoryResponse has every outcome that was asked for between the cursor and next.
@@ -1041,7 +1077,7 @@ export type HistoryResponse = Message<"harborline.v1.HistoryResponse"> & {
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
 export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 22);
+  messageDesc(file_harborline_v1_gateway, 24);
 
 /**
  * @generated from message harborline.v1.FetchRequest
@@ -1093,7 +1129,7 @@ export type FetchRequest = Message<"harborline.v1.FetchRequest"> & {
  * Use `create(FetchRequestSchema)` to create a new message.
  */
 export const FetchRequestSchema: GenMessage<FetchRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 23);
+  messageDesc(file_harborline_v1_gateway, 25);
 
 /**
  * @generated from message harborline.v1.Section
@@ -1124,7 +1160,7 @@ export type Section = Message<"harborline.v1.Section"> & {
  * Use `create(SectionSchema)` to create a new message.
  */
 export const SectionSchema: GenMessage<Section> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 24);
+  messageDesc(file_harborline_v1_gateway, 26);
 
 /**
  * @generated from message harborline.v1.FetchResponse
@@ -1169,7 +1205,7 @@ export type FetchResponse = Message<"harborline.v1.FetchResponse"> & {
  * Use `create(FetchResponseSchema)` to create a new message.
  */
 export const FetchResponseSchema: GenMessage<FetchResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 25);
+  messageDesc(file_harborline_v1_gateway, 27);
 
 /**
  * @generated from message harborline.v1.SlicesRequest
@@ -1191,7 +1227,7 @@ export type SlicesRequest = Message<"harborline.v1.SlicesRequest"> & {
  * Use `create(SlicesRequestSchema)` to create a new message.
  */
 export const SlicesRequestSchema: GenMessage<SlicesRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 26);
+  messageDesc(file_harborline_v1_gateway, 28);
 
 /**
  * @generated from message harborline.v1.SlicesResponse
@@ -1211,7 +1247,7 @@ export type SlicesResponse = Message<"harborline.v1.SlicesResponse"> & {
  * Use `create(SlicesResponseSchema)` to create a new message.
  */
 export const SlicesResponseSchema: GenMessage<SlicesResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 27);
+  messageDesc(file_harborline_v1_gateway, 29);
 
 /**
  * @generated from message harborline.v1.RootsRequest
@@ -1240,7 +1276,7 @@ export type RootsRequest = Message<"harborline.v1.RootsRequest"> & {
  * Use `create(RootsRequestSchema)` to create a new message.
  */
 export const RootsRequestSchema: GenMessage<RootsRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 28);
+  messageDesc(file_harborline_v1_gateway, 30);
 
 /**
  * @generated from message harborline.v1.SlotRoot
@@ -1262,7 +1298,7 @@ export type SlotRoot = Message<"harborline.v1.SlotRoot"> & {
  * Use `create(SlotRootSchema)` to create a new message.
  */
 export const SlotRootSchema: GenMessage<SlotRoot> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 29);
+  messageDesc(file_harborline_v1_gateway, 31);
 
 /**
  * @generated from message harborline.v1.ExecutorRoots
@@ -1315,7 +1351,7 @@ export type ExecutorRoots = Message<"harborline.v1.ExecutorRoots"> & {
  * Use `create(ExecutorRootsSchema)` to create a new message.
  */
 export const ExecutorRootsSchema: GenMessage<ExecutorRoots> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 30);
+  messageDesc(file_harborline_v1_gateway, 32);
 
 /**
  * @generated from message harborline.v1.RootsResponse
@@ -1334,7 +1370,7 @@ export type RootsResponse = Message<"harborline.v1.RootsResponse"> & {
  * Use `create(RootsResponseSchema)` to create a new message.
  */
 export const RootsResponseSchema: GenMessage<RootsResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 31);
+  messageDesc(file_harborline_v1_gateway, 33);
 
 /**
  * @generated from message harborline.v1.StatusRequest
@@ -1347,7 +1383,7 @@ export type StatusRequest = Message<"harborline.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 32);
+  messageDesc(file_harborline_v1_gateway, 34);
 
 /**
  * @generated from message harborline.v1.ChainStatus
@@ -1404,7 +1440,7 @@ export type ChainStatus = Message<"harborline.v1.ChainStatus"> & {
  * Use `create(ChainStatusSchema)` to create a new message.
  */
 export const ChainStatusSchema: GenMessage<ChainStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 33);
+  messageDesc(file_harborline_v1_gateway, 35);
 
 /**
  * Migration is how far a chain has come with migrating its state.
@@ -1444,7 +1480,7 @@ export type Migration = Message<"harborline.v1.Migration"> & {
  * Use `create(MigrationSchema)` to create a new message.
  */
 export const MigrationSchema: GenMessage<Migration> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 34);
+  messageDesc(file_harborline_v1_gateway, 36);
 
 /**
  * @generated from message harborline.v1.NodeStatus
@@ -1522,7 +1558,7 @@ export type NodeStatus = Message<"harborline.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 35);
+  messageDesc(file_harborline_v1_gateway, 37);
 
 /**
  * @generated from message harborline.v1.StatusResponse
@@ -1639,7 +1675,7 @@ export type StatusResponse = Message<"harborline.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 36);
+  messageDesc(file_harborline_v1_gateway, 38);
 
 /**
  * StreamRequest starts submissions and reads, each under a tag that is not in use on the stream.
@@ -1677,7 +1713,7 @@ export type StreamRequest = Message<"harborline.v1.StreamRequest"> & {
  * Use `create(StreamRequestSchema)` to create a new message.
  */
 export const StreamRequestSchema: GenMessage<StreamRequest> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 37);
+  messageDesc(file_harborline_v1_gateway, 39);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Submit
@@ -1708,7 +1744,7 @@ export type StreamRequest_Submit = Message<"harborline.v1.StreamRequest.Submit">
  * Use `create(StreamRequest_SubmitSchema)` to create a new message.
  */
 export const StreamRequest_SubmitSchema: GenMessage<StreamRequest_Submit> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 37, 0);
+  messageDesc(file_harborline_v1_gateway, 39, 0);
 
 /**
  * @generated from message harborline.v1.StreamRequest.Read
@@ -1730,7 +1766,7 @@ export type StreamRequest_Read = Message<"harborline.v1.StreamRequest.Read"> & {
  * Use `create(StreamRequest_ReadSchema)` to create a new message.
  */
 export const StreamRequest_ReadSchema: GenMessage<StreamRequest_Read> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 37, 1);
+  messageDesc(file_harborline_v1_gateway, 39, 1);
 
 /**
  * StreamResponse is all that has happened since the last one, in the order of its fields. A tag ends with one
@@ -1801,7 +1837,7 @@ export type StreamResponse = Message<"harborline.v1.StreamResponse"> & {
  * Use `create(StreamResponseSchema)` to create a new message.
  */
 export const StreamResponseSchema: GenMessage<StreamResponse> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38);
+  messageDesc(file_harborline_v1_gateway, 40);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Saved
@@ -1828,7 +1864,7 @@ export type StreamResponse_Saved = Message<"harborline.v1.StreamResponse.Saved">
  * Use `create(StreamResponse_SavedSchema)` to create a new message.
  */
 export const StreamResponse_SavedSchema: GenMessage<StreamResponse_Saved> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 0);
+  messageDesc(file_harborline_v1_gateway, 40, 0);
 
 /**
  * One for each leg.
@@ -1859,7 +1895,7 @@ export type StreamResponse_Provisional = Message<"harborline.v1.StreamResponse.P
  * Use `create(StreamResponse_ProvisionalSchema)` to create a new message.
  */
 export const StreamResponse_ProvisionalSchema: GenMessage<StreamResponse_Provisional> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 1);
+  messageDesc(file_harborline_v1_gateway, 40, 1);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Final
@@ -1907,7 +1943,7 @@ export type StreamResponse_Final = Message<"harborline.v1.StreamResponse.Final">
  * Use `create(StreamResponse_FinalSchema)` to create a new message.
  */
 export const StreamResponse_FinalSchema: GenMessage<StreamResponse_Final> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 2);
+  messageDesc(file_harborline_v1_gateway, 40, 2);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Expired
@@ -1936,7 +1972,7 @@ export type StreamResponse_Expired = Message<"harborline.v1.StreamResponse.Expir
  * Use `create(StreamResponse_ExpiredSchema)` to create a new message.
  */
 export const StreamResponse_ExpiredSchema: GenMessage<StreamResponse_Expired> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 3);
+  messageDesc(file_harborline_v1_gateway, 40, 3);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Answered
@@ -1960,7 +1996,7 @@ export type StreamResponse_Answered = Message<"harborline.v1.StreamResponse.Answ
  * Use `create(StreamResponse_AnsweredSchema)` to create a new message.
  */
 export const StreamResponse_AnsweredSchema: GenMessage<StreamResponse_Answered> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 4);
+  messageDesc(file_harborline_v1_gateway, 40, 4);
 
 /**
  * @generated from message harborline.v1.StreamResponse.Refused
@@ -1982,7 +2018,7 @@ export type StreamResponse_Refused = Message<"harborline.v1.StreamResponse.Refus
  * Use `create(StreamResponse_RefusedSchema)` to create a new message.
  */
 export const StreamResponse_RefusedSchema: GenMessage<StreamResponse_Refused> = /*@__PURE__*/
-  messageDesc(file_harborline_v1_gateway, 38, 5);
+  messageDesc(file_harborline_v1_gateway, 40, 5);
 
 /**
  * @generated from enum harborline.v1.Stage
@@ -2097,6 +2133,16 @@ export const GatewayService: GenService<{
     methodKind: "unary";
     input: typeof LookupRequestSchema;
     output: typeof LookupResponseSchema;
+  },
+  /**
+   * Stages says how long a submission took, if this gateway has lately followed it to its end.
+   *
+   * @generated from rpc harborline.v1.GatewayService.Stages
+   */
+  stages: {
+    methodKind: "unary";
+    input: typeof StagesRequestSchema;
+    output: typeof StagesResponseSchema;
   },
   /**
    * Read asks one or several chains at one slot.
