@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"harborline.example/harborline/internal/layout"
@@ -50,9 +49,6 @@ func refuseMisplaced(f *layout.Folder) error {
 
 // refuseCopy fails if the node runs already from a copy of its folder.
 func refuseCopy(ctx context.Context, f *layout.Folder) error {
-	if os.Getenv("HARBORLINE_FD_listen") != "" { // it holds the address itself
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if errors.Is(transport.DialSelf(ctx, f.Network, addressOf(f), f.Key), transport.ErrCopy) {

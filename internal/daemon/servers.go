@@ -55,7 +55,7 @@ func (s *servers) afterDrain(ctx context.Context) (_ context.Context, forget fun
 
 // listen opens the address that a key of the node's settings gives.
 func listen(folder *layout.Folder, key, address string) (net.Listener, error) {
-	listener, err := listenOrInherit(key, address)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %s: %w: give a free port on an address of this host",
 			layout.SettingsPath(folder.Dir), key, err)

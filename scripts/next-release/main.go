@@ -19,7 +19,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,8 +46,6 @@ const (
 var chains = []string{"early", "lodger", "late"}
 
 const lateChain wire.ChainID = 3
-
-var takeOver = flag.Bool("take-over", false, "have all nodes take over their sockets at once, and do nothing else")
 
 func main() {
 	rate := flag.Int("rate", 300, "bundles a second")
@@ -137,15 +134,6 @@ func (t *trial) create() error {
 
 // upgrade is what the operators do.
 func (t *trial) upgrade() error {
-	if *takeOver {
-		time.Sleep(5 * time.Second)
-		t.begin("Every node takes over")
-		for _, node := range t.Nodes {
-			_ = node.Signal(syscall.Signal(12)) // SIGUSR2
-		}
-		time.Sleep(15 * time.Second)
-		return nil
-	}
 	host := func(number int, program string) func() error {
 		return func() error {
 			return t.restart(program, t.where(func(id wire.NodeID) bool { return int(id.Index)%hosts == number && id.Chain != lateChain })...)
