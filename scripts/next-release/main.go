@@ -68,6 +68,7 @@ type trial struct {
 	*load
 	ctx             context.Context
 	dir, this, next string // the network's folder, and the programs
+	observers       []*observer
 }
 
 func run(ctx context.Context, work string, rate int) error {
@@ -81,6 +82,9 @@ func run(ctx context.Context, work string, rate int) error {
 	defer func() {
 		for _, node := range t.Nodes {
 			node.Kill()
+		}
+		for _, o := range t.observers {
+			o.stop()
 		}
 	}()
 	err := t.restart(t.this, t.Nodes...)
@@ -144,12 +148,12 @@ func (t *trial) upgrade() error {
 		name string
 		does []func() error
 	}{
-		{"Two hosts get the next release", []func() error{host(0, t.next), host(1, t.next)}},
+		{"Two hosts get the next release", []func() error{t.startObservers, host(0, t.next), host(1, t.next)}},
 		{"One goes back", []func() error{t.stays, host(1, t.this)}},
 		{"Three hosts have it, which is a quorum", []func() error{host(1, t.next), host(2, t.next), t.stays}},
 		{"The last host gets it, and the log switches", []func() error{host(3, t.next), t.switches(chains[lateChain-1])}},
-		{"A late executor and a sequencer restart", []func() error{
-			func() error { return t.restart(t.this, late[0]) }, host(0, t.next), t.oldProgramsStop, t.switches(chains[lateChain-1]),
+		{"Some nodes restart, first with the old program", []func() error{
+			func() error { return t.restart(t.this, late[0]) }, t.oldProgramsStop, t.checkObservers, t.switches(chains[lateChain-1]),
 		}},
 		{"The late owner upgrades", []func() error{
 			func() error { return t.restart(t.next, late[0]) }, func() error { return t.restart(t.next, late[1]) },
