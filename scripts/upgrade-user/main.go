@@ -4,6 +4,7 @@
 //	upgrade-user load NETWORK NOTES     pays from several accounts to one, until SIGTERM
 //	upgrade-user roots NETWORK NOTES    notes each chain's roots
 //	upgrade-user verify NETWORK NOTES   checks that all the notes still hold, and that the balances add up
+//	upgrade-user outage NETWORK NOTES   prints the longest time in which the load heard of no commit
 package main
 
 import (
@@ -43,6 +44,7 @@ type note struct {
 	Outcome *outcome        `json:",omitempty"`
 	Chain   string          `json:",omitempty"`
 	Root    client.SlotRoot `json:",omitzero"`
+	At      time.Time
 }
 
 type outcome struct {
@@ -74,12 +76,13 @@ func main() {
 		options = client.Options{MaxPending: 2000}
 	}
 	u.Client = must(client.Open(filepath.Join(u.network, layout.GenesisFile), options))
-	map[string]func(){"load": u.load, "roots": u.noteRoots, "verify": u.verify}[os.Args[1]]()
+	map[string]func(){"load": u.load, "roots": u.noteRoots, "verify": u.verify, "outage": u.outage}[os.Args[1]]()
 }
 
 func (u *user) note(n note) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	n.At = time.Now()
 	must(0, u.out.Encode(n))
 }
 
@@ -166,11 +169,24 @@ func (u *user) readNotes() (all []note) {
 	return all
 }
 
+func (u *user) outage() {
+	var last time.Time
+	var longest time.Duration
+	for _, n := range u.readNotes() {
+		if n.Sent != nil && !last.IsZero() {
+			longest = max(longest, n.At.Sub(last))
+		} else if n.Outcome != nil && n.Outcome.Cause == client.Committed {
+			last = n.At
+		}
+	}
+	fmt.Printf("The outage lasted %v.\n", longest.Round(10*time.Millisecond))
+}
+
 // settle sends every submission again. One without an outcome has expired, and provably never ran.
 func (u *user) settle(sent map[client.ID]*client.Submission) map[client.ID]outcome {
 	outcomes := map[client.ID]outcome{}
 	var sending errgroup.Group
-	sending.SetLimit(64)
+	sending.SetLimit(512)
 	for id, s := range sent {
 		sending.Go(func() error {
 			o, err := u.Submit(ctx, s)
@@ -217,8 +233,29 @@ func (u *user) verify() {
 	}
 }
 
+// fetchBatches returns the submissions, as bytes, of each batch in which one was said to be saved.
+func (u *user) fetchBatches(notes []note) map[client.Place]map[string]bool {
+	batches := map[client.Place]map[string]bool{}
+	var fetching errgroup.Group
+	fetching.SetLimit(8)
+	for _, n := range notes {
+		if n.Saved == nil || batches[*n.Saved] != nil {
+			continue
+		}
+		batch := map[string]bool{}
+		batches[*n.Saved] = batch
+		fetching.Go(func() error {
+			for _, s := range must(u.FetchBatch(ctx, *n.Saved)) {
+				batch[string(s.Bytes())] = true
+			}
+			return nil
+		})
+	}
+	return must(batches, fetching.Wait())
+}
+
 func (u *user) checkNotes(notes []note, sent map[client.ID]*client.Submission, outcomes map[client.ID]outcome) {
-	batches, roots := map[client.Place]map[string]bool{}, map[string][]map[client.SlotRoot]bool{}
+	batches, roots := u.fetchBatches(notes), map[string][]map[client.SlotRoot]bool{}
 	for _, chain := range chains {
 		roots[chain] = append(roots[chain], u.roots(chain, 0), u.roots(chain, 1), u.roots(chain, 2))
 	}
@@ -226,13 +263,7 @@ func (u *user) checkNotes(notes []note, sent map[client.ID]*client.Submission, o
 	for _, n := range notes {
 		switch now, ran := outcomes[n.ID]; {
 		case n.Saved != nil:
-			if saved++; batches[*n.Saved] == nil {
-				batches[*n.Saved] = map[string]bool{}
-				for _, s := range must(u.FetchBatch(ctx, *n.Saved)) {
-					batches[*n.Saved][string(s.Bytes())] = true
-				}
-			}
-			if !ran || !batches[*n.Saved][string(sent[n.ID].Bytes())] {
+			if saved++; !ran || !batches[*n.Saved][string(sent[n.ID].Bytes())] {
 				log.Fatalf("%s was saved at %+v, and is lost", n.ID, *n.Saved)
 			}
 		case n.Outcome != nil:
