@@ -26,6 +26,7 @@ type nearness struct {
 type rival struct {
 	source   int
 	leastAge time.Duration
+	pace     wire.Pace
 }
 
 func (f *Follower) sequencer(index int) wire.NodeID { return f.cfg.Network.Sequencers().Nodes[index] }
@@ -33,7 +34,7 @@ func (f *Follower) sequencer(index int) wire.NodeID { return f.cfg.Network.Seque
 // hedge moves on from a silent source, but keeps a near one as a rival.
 func (f *Follower) hedge() {
 	if trip := f.cfg.RoundTrip(f.Source()); f.rival == nil && trip > 0 && trip+nearerBy < f.reach/2 {
-		f.rival = &rival{f.source, f.leastAge}
+		f.rival = &rival{f.source, f.leastAge, f.pace}
 	}
 	f.move()
 }
@@ -45,7 +46,7 @@ func (f *Follower) settleRivalry(first wire.NodeID) {
 	case r == nil || r.source == f.source:
 	case first == f.sequencer(r.source):
 		f.leave()
-		f.source, f.leastAge = r.source, r.leastAge
+		f.source, f.leastAge, f.pace = r.source, r.leastAge, r.pace
 		f.renew(false)
 	default:
 		f.cfg.Send(&wire.Unfollow{}, f.sequencer(r.source))

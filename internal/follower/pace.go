@@ -15,6 +15,8 @@ import (
 func (f *Follower) HearPace(from wire.NodeID, m *wire.Pace) {
 	if from == f.Source() {
 		f.pace = *m
+	} else if f.rival != nil && from == f.sequencer(f.rival.source) {
+		f.rival.pace = *m // it is not told again
 	}
 }
 
