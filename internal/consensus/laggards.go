@@ -10,7 +10,7 @@ import (
 const (
 	// A member that is both lagViews and lagTime behind takes all slots as history. Sending it the present too would double what
 	// its line must carry, since it cannot keep that for long. Trains alone can bring so many views within a second.
-	lagViews, lagTime = 256, time.Second
+	lagViews, lagTime = 256, 1500 * time.Millisecond
 	// lagLife covers a round of its questions to all peers.
 	lagLife = 3 * time.Second
 )

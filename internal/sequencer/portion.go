@@ -29,7 +29,9 @@ type portions struct {
 	peer    wire.NodeID   // that it was made of
 	out     bool          // it has had no answer
 	askedAt [wire.MaxMembers]time.Time
-	asked   [wire.MaxMembers]int // bytes
+	// The first request for that slot:
+	firstAt    time.Time
+	firstBytes int
 }
 
 // due reports whether a request may be made. least is how long any answer may take.
@@ -40,9 +42,10 @@ func (p *portions) due(now time.Time, least time.Duration) bool {
 func (p *portions) ask(cfg *node.Config, from wire.Slot, peer wire.NodeID) {
 	if p.bytes = cmp.Or(p.bytes, firstPortion); p.out && from == p.from {
 		p.bytes = max(p.bytes/2, leastPortion)
+	} else {
+		p.firstAt, p.firstBytes = cfg.Now(), p.bytes
 	}
-	p.from, p.peer, p.out = from, peer, true
-	p.askedAt[peer.Index], p.asked[peer.Index] = cfg.Now(), p.bytes
+	p.from, p.peer, p.out, p.askedAt[peer.Index] = from, peer, true, cfg.Now()
 	cfg.Send(&wire.AskHistory{From: from, Bytes: uint32(p.bytes)}, peer)
 }
 
@@ -52,8 +55,11 @@ func (p *portions) answered(cfg *node.Config, peer wire.NodeID) bool {
 		return false
 	}
 	p.took, p.out, p.askedAt[peer.Index] = cfg.Now().Sub(p.askedAt[peer.Index]), false, time.Time{}
-	if prompt := portionTime + cfg.RoundTrip(peer); p.took < prompt {
-		p.bytes = min(max(2*p.bytes, p.asked[peer.Index]), p.most) // the requests since were halved for nothing
+	prompt := portionTime + cfg.RoundTrip(peer)
+	if cfg.Now().Sub(p.firstAt) < prompt { // the requests since were halved for nothing
+		p.bytes = min(max(2*p.bytes, p.firstBytes), p.most)
+	} else if p.took < prompt {
+		p.bytes = min(2*p.bytes, p.most)
 	} else if p.took > 2*prompt {
 		p.bytes = max(p.bytes/2, leastPortion)
 	}
