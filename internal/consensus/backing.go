@@ -8,17 +8,17 @@ import (
 )
 
 // A sequencer backs a block as soon as it finds it fit, and tells nobody. It votes once for a train of such blocks: for the
-// last, and only when it holds a certificate for each batch of them all. The finalization of that block covers the others.
+// last, and only when it holds a certificate for each batch of them all, and a quorum for each report. The finalization of that block covers the others.
 //
 // Both rules leave the argument of ahead.go as it is. A vote spends its own view and every earlier one, since the key backs
 // nothing new at or below the highest view that it has voted in. So whoever has voted for a block votes for no rival of the
 // ancestors that it backed, just as if it had voted for each. That follows from the one vote alone, and so also holds after
 // a restart, and when a peer brings the vote back to a node that has lost its disk. What is only backed may be forgotten.
 //
-// Each honest member of a notarization's quorum holds the certificates of the blocks that it backed, and saw the parent of
-// the first of them notarized. So every batch is certified before its order is final.
+// Each honest member of a notarization's quorum holds the proofs of the blocks that it backed, and saw the parent of
+// the first of them notarized. So every batch and report is proven before its order is final.
 
-// proofState is how far this node is from the certificates of a block that it backs.
+// proofState is how far this node is from the proofs of a block that it backs.
 type proofState uint8
 
 const (
@@ -57,7 +57,7 @@ func (e *Engine) vote(now time.Time) {
 			continue
 		}
 		c := e.blocks[r.backed]
-		if c == nil || (view == e.view && !e.extendsLog(c.block.Header.Parent)) || !e.proves(r, c, now) {
+		if c == nil || c != r.proposed || (view == e.view && !e.extendsLog(c.block.Header.Parent)) || !e.proves(r, c, now) {
 			break
 		}
 		if last = view; !c.train.More || r.hasVoters() {
@@ -80,26 +80,26 @@ func (r *round) hasVoters() bool {
 	return slices.ContainsFunc(r.polls[wire.Notarize].votes, func(v heardVote) bool { return v.Ballot.Block == r.backed })
 }
 
-// proves reports whether this node has had a certificate for each batch of a block that it backs.
+// proves reports whether this node has had a certificate for each batch and a quorum for each report of a block that it backs.
 func (e *Engine) proves(r *round, c *candidate, now time.Time) bool {
 	if r.proof == proven {
 		return true
 	}
-	gateways, patience := e.pool.Unproven(c.block), e.pace.proofTime()
+	lacking, patience := e.pool.Unproven(r.proposal, c.state), e.pace.proofTime()
 	if r.proofBy.IsZero() {
 		r.proofBy = r.proposedAt.Add(patience)
 	} else if now.Sub(r.proofBy) > patience/4 { // this node has stood still, and the certificate may lie unread
 		r.proofBy = now.Add(patience / 4)
 	}
-	if gateways.Count() == 0 {
+	if len(lacking) == 0 {
 		r.proof = proven
 	} else if r.proof == awaited && e.reached(now, r.proofBy) {
 		r.proof = overdue
-		for gateway := range gateways.All() {
+		for _, from := range lacking {
 			e.metrics.unproven.Inc()
-			r.reckless = r.reckless || e.pace.doubts.knownAt(gateway, r.proposedAt.Add(-patience))
-			e.pace.doubts.miss(gateway, now)
-			e.cfg.Send(&wire.Unproven{Gateway: gateway}, e.committee.Nodes...)
+			r.reckless = r.reckless || e.pace.doubts.knownAt(from, r.proposedAt.Add(-patience))
+			e.pace.doubts.miss(from, now)
+			e.cfg.Send(&wire.Unproven{Hinter: from}, e.committee.Nodes...)
 		}
 	}
 	return r.proof == proven

@@ -48,8 +48,8 @@ func signed(positive bool, n int) int {
 	return -n
 }
 
-// thrifty reports whether most executors have no time to run each block twice.
-func (p *pacemaker) thrifty() bool { return p.crowding.spare < 0 }
+// thrifty reports whether most executors have no time to run each block twice. Far apart, they do so anyway.
+func (p *pacemaker) thrifty() bool { return p.crowding.spare < 0 && !p.wide() }
 
 // SignsAhead reports whether executors have the time to sign the outcomes of bundles before their block is final.
 func (e *Engine) SignsAhead() bool { return !e.pace.thrifty() && !e.pace.loaded() }

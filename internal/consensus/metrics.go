@@ -31,7 +31,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		fetches:     family.Counter("view_fetches", "Requests for missed decisions and blocks."),
 		fallbacks:   family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
 		earlyBlocks: family.Counter("early_blocks", "Own blocks whose time was too far ahead of a voter's clock."),
-		unproven:    family.Counter("late_certificates", "Certificates that a vote has had to wait too long for."),
+		unproven:    family.Counter("late_proofs", "Proofs of hints that a vote has had to wait too long for."),
 		nullified:   family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
 	}
 }

@@ -7,16 +7,18 @@ import (
 )
 
 // A leader that lasts must not keep a certified batch or a proven report out of the log. So a voter that has held one for half of
-// the Patience sends it to the leader, and after the whole it backs only blocks that order it, or that pass the lead on in turn. After
+// the OmissionLimit sends it to the leader, and after the whole it backs only blocks that order it, or that pass the lead on in turn. After
 // at most f views in turn an honest member leads. An honest leader that has no room for something passes the lead on by itself.
 //
-// So what all honest sequencers hold is ordered within the Patience and f + 1 views, unless its chain's quota is used up.
+// So what all honest sequencers hold is ordered within the OmissionLimit and f + 1 views, unless its chain's quota is used up.
 
-// patienceTimeouts leave half of the patience for the way to the leader, its check and the way back.
-const patienceTimeouts = 4
+// omissionTimeouts leave half of the limit for the way to the leader, its check and the way back.
+const omissionTimeouts = 4
 
-// Patience is how long this node lets a named leader leave out what it could order. It does not grow while views fail.
-func (e *Engine) Patience() time.Duration { return patienceTimeouts * e.pace.leaders.leastTimeout() }
+// OmissionLimit is how long this node lets a named leader leave out what it could order. It does not grow while views fail.
+func (e *Engine) OmissionLimit() time.Duration {
+	return omissionTimeouts * e.pace.leaders.leastTimeout()
+}
 
 // refuses reports whether a block's choice of the next leader keeps this node from backing it.
 func (e *Engine) refuses(c *candidate) bool {
@@ -24,7 +26,7 @@ func (e *Engine) refuses(c *candidate) bool {
 	if !named || c.entry == nil {
 		return false
 	}
-	return !e.pace.accepts(c.block.Header.View, seat) || e.pool.Omits(e.resolve(c.block.Header.Parent).state, c.entry, c.state, e.Patience())
+	return !e.pace.accepts(c.block.Header.View, seat) || e.pool.Omits(e.resolve(c.block.Header.Parent).state, c.entry, c.state, e.OmissionLimit())
 }
 
 // succession is for this node's block in a view.

@@ -18,22 +18,25 @@ import (
 // deposed. They never refuse to let the lead pass in turn, so the log goes on whomever they blame.
 
 const (
-	// A run of views may fall slackTrips round trips behind a pace that is a quarter slower than is due, and that leaves two
-	// round trips for a depth of views. The move of the lead and a full depth of votes take one each.
+	// A run of views may fall slackTrips round trips behind its pace.
 	slackTrips = 3
 	// Each incident adds fullBlame to its likeliest cause, and takes a quarter from all.
 	fullBlame = 1 << 16
 	// forgiveAfter a time without any incident, the lead returns to the first seat.
 	forgiveAfter = 10 * time.Minute
+	settling     = 2 * time.Second
 )
 
 type tenure struct {
 	members  [wire.MaxMembers]record
 	blamedAt time.Time
+	since    time.Time     // this node signs, and finds the others far
 	leader   uint8         // of the last view that was notarized
 	behind   time.Duration // how much longer than due its run has taken
 	// overruled counts the blocks in a row that were notarized, though this node had refused them.
 	overruled wire.View
+	// passedOver counts this node's turns in a row that a block has given to another.
+	passedOver int
 }
 
 // record is what speaks against a member as a lasting leader.
@@ -63,7 +66,7 @@ func (t *tenure) depose(now time.Time, member uint8) {
 	t.members[member].deposed = true
 }
 
-// led notes that a leader's block was notarized, and how much later than its parent and its interval explain.
+// led notes that a leader's block was notarized, and by how much it missed its pace.
 func (t *tenure) led(member uint8, late, reach time.Duration, now time.Time) {
 	if member != t.leader {
 		t.leader, t.behind = member, 0
@@ -78,6 +81,16 @@ func (t *tenure) led(member uint8, late, reach time.Duration, now time.Time) {
 		}
 		t.blamedAt = now
 	}
+}
+
+// keepsPace allows a block a quarter more than its pause, two round trips for a depth of views, and one for work that is new.
+func (p *pacemaker) keepsPace(view wire.View, r *round, parent *candidate) time.Time {
+	reach := p.leaders.reach
+	at := latest(parent.seen.Add(max(max(r.pause, p.interval())*5/4, 2*reach/time.Duration(p.depth()))), p.urgentSince.Add(reach))
+	if p.wary() || parent.state.View+1 != view { // it has waited for the view before to end
+		at = latest(at, p.entered.Add(reach))
+	}
+	return at
 }
 
 // deposed holds for at most f members, those with the most blame, so that a spell of bad links leaves some who may last.
@@ -97,12 +110,17 @@ func (p *pacemaker) deposed(member uint8) bool {
 // noteOverruled takes a view that was notarized. A voter that alone holds a leader to be slow is likely slow itself, and gives in.
 func (p *pacemaker) noteOverruled(r *round) {
 	t := &p.tenure
-	if t.overruled++; r.check != refused {
+	if seat, named := r.proposal.Block.Body.Next.Named(); r.check == refused {
+		if t.overruled++; t.overruled >= p.depth() {
+			t.members[seat].deposed, t.overruled = false, 0
+		}
+	} else if named && r.check == accepted {
 		t.overruled = 0
-	} else if seat, _ := r.proposal.Block.Body.Next.Named(); t.overruled >= p.depth() {
-		t.members[seat].deposed = false
 	}
 }
+
+// judges reports whether views that fail or are slow count against their leaders. They do not while nodes start, or find out their distance.
+func (p *pacemaker) judges(now time.Time) bool { return p.wide() && now.Sub(p.tenure.since) > settling }
 
 func (p *pacemaker) leaderAfter(parent *candidate, view wire.View) uint8 {
 	if parent.block != nil && parent.block.Header.View+1 == view {
@@ -112,6 +130,18 @@ func (p *pacemaker) leaderAfter(parent *candidate, view wire.View) uint8 {
 	}
 	return p.leaders.of(view)
 }
+
+// noteTurn takes each slot.
+func (p *pacemaker) noteTurn(c, parent *candidate) {
+	if view, self := c.block.Header.View, p.cfg.Self.Index; p.wide() || p.leaderAfter(parent, view) == self {
+		p.tenure.passedOver = 0
+	} else if p.leaders.of(view) == self {
+		p.tenure.passedOver++
+	}
+}
+
+// PassedOver reports whether the others have given this node's last two turns away, as too slow to lead.
+func (e *Engine) PassedOver() bool { return e.pace.tenure.passedOver >= 2 }
 
 // successor chooses who leads after this node's block in a view.
 func (p *pacemaker) successor(view wire.View) uint8 {

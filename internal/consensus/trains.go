@@ -68,9 +68,10 @@ func (p *pacemaker) endsTrain(last *candidate) time.Time {
 	return last.seen.Add(wait + p.interval()/4 + p.leaders.reach)
 }
 
-// scarce reports whether slots must lie so far apart that a beat has room for only one.
+// scarce reports whether slots must lie so far apart that a beat has room for only one. Far apart, a bundle stays open for
+// so many slots that they must, or its patience would shrink.
 func (p *pacemaker) scarce(s *ledger.State) bool {
-	return 2*p.trains.bundles.Gap(s) > p.cfg.Network.Params.SlotInterval()
+	return p.wide() || 2*p.trains.bundles.Gap(s) > p.cfg.Network.Params.SlotInterval()
 }
 
 // loaded reports whether a beat is long enough for a whole train. Batches then keep to the first block of one.
@@ -122,7 +123,7 @@ type call struct {
 
 // called works that out. Only a leader is sent the reports, so a voter counts on the longest wait.
 func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Time) call {
-	if p.wide() || parent.block == nil {
+	if parent.block == nil {
 		return call{}
 	}
 	train, scarce := &parent.train, p.scarce(parent.state)
@@ -137,7 +138,7 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 		r.batched = time.Time{}
 	}
 	first := r.batched
-	if p.thrifty() && p.loaded() && has { // a batch that has missed its beat goes with the next
+	if (p.thrifty() || p.wide()) && p.loaded() && has { // a batch that has missed its beat goes with the next
 		first = latest(first, p.trains.supplied.Add(p.beat()*3/4))
 	}
 	switch thrifty := p.thrifty() && p.loaded(); {
@@ -172,9 +173,6 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	train := &proposal.Train
 	proposal.IntervalMicros = uint32(p.wish().Microseconds())
 	last := p.follow(c, parent, proposal)
-	if p.wide() {
-		return
-	}
 	// After a failed view or a wait in vain, the bundles in flight have waited enough, and the next verdicts may be as late.
 	late := parent.state.View+1 != c.block.Header.View
 	for _, chain := range parent.train.Voting {

@@ -25,8 +25,8 @@ func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 	switch {
 	case f.Wide(): // sequencers then do not lead in turn
 		return false
-	case f.inRow && turn < view:
-		again := s.missed+size == turn
+	case f.Skips(f.Source()) || (f.inRow && turn < view): // it says itself if blocks pass over it
+		again := f.Skips(f.Source()) || s.missed+size == turn
 		if s.missed = turn; !again {
 			return false
 		}
@@ -34,7 +34,7 @@ func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 			s.source, s.since = f.source, now
 		}
 		f.abandon()
-	case !s.since.IsZero() && leader == s.source && now.Sub(s.since).Abs() >= shunFor:
+	case !s.since.IsZero() && leader == s.source && !f.Skips(f.sequencer(leader)) && now.Sub(s.since).Abs() >= shunFor:
 		f.leave()
 		f.source, *s = leader, shunning{}
 	default:

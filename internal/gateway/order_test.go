@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/refusal"
 	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
@@ -185,6 +187,9 @@ func TestCallsKeepTheirOrderJustAfterAnOutage(t *testing.T) {
 				sent = append(sent, w.submit(0, w.sign(w.Network.Params.Lifetime()-2*time.Second, add(1))))
 				w.Run(50 * time.Microsecond)
 			}
+			// Between an old slot and the next, the gateway knows that it is behind, and refuses at once.
+			sent = slices.DeleteFunc(sent, func(a *attempt) bool { return a.last().Refusal == view.ErrBehind })
+			require.Greater(t, len(sent), 380)
 			w.commitInOrder(5*time.Second, sent...)
 		})
 	}

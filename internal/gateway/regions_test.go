@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -24,6 +25,15 @@ func region(id wire.NodeID) int {
 	return (int(id.Index) + int(id.Chain)) % 4
 }
 
+func apart(region func(wire.NodeID) int) func(a, b wire.NodeID) time.Duration {
+	return func(a, b wire.NodeID) time.Duration {
+		if region(a) == region(b) {
+			return 0
+		}
+		return hop
+	}
+}
+
 // newRegions returns a network in four regions that has been idle for a while.
 func newRegions(t *testing.T, edits ...func(*wire.Genesis)) *world {
 	t.Helper()
@@ -32,12 +42,7 @@ func newRegions(t *testing.T, edits ...func(*wire.Genesis)) *world {
 		grow(&g.Storage, wire.RoleStorage, 12)
 		g.Params.SlotMicros = wire.DefaultParams().SlotMicros
 	}}, edits...)...)
-	w.Apart = func(a, b wire.NodeID) time.Duration {
-		if region(a) == region(b) {
-			return 0
-		}
-		return hop
-	}
+	w.Apart = apart(region)
 	w.sender = sim.Key(wire.NodeID{})
 	w.Run(10 * time.Second)
 	return w
@@ -317,4 +322,41 @@ func TestALostRegionCostsOneTimeout(t *testing.T) {
 			require.Less(t, nullified[len(nullified)-1].Sub(nullified[0]), 3*hop, "a view that is skipped takes one")
 		})
 	}
+}
+
+// The leader's own replica of a chain signs false reports, which are then the first to reach it.
+func TestAFalseFirstSignatureGetsNoVoteAndCostsLessAndLess(t *testing.T) {
+	w := newRegions(t)
+	liar := w.Network.Executors(2).Nodes[2]
+	require.Zero(t, region(liar))
+	lies, spoilt := map[sig.Hash]bool{}, map[wire.View]bool{}
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.ReportShare:
+			if from.ID == liar && len(m.Report.Verdicts) > 0 {
+				m.Report.Verdicts[0].Reason.Cause, m.MACs = wire.Busy, nil
+				m.Endorsement.Signature = sim.Key(liar).Sign(m.Digest(w.Network))
+			}
+		case *wire.Proposal:
+			if slices.ContainsFunc(m.Block.Body.Reports, func(r wire.Report) bool {
+				return len(r.Verdicts) > 0 && r.Verdicts[0].Reason.Cause == wire.Busy
+			}) || lies[m.Block.Header.Parent] {
+				lies[m.Block.Header.Hash()] = true
+			}
+		case *wire.Vote:
+			require.False(t, lies[m.Ballot.Block])
+			if m.Ballot.Kind == wire.Abandon {
+				spoilt[m.Ballot.View] = true
+			}
+		}
+		return m
+	}
+	spoiltIn := func(d time.Duration) int {
+		clear(spoilt)
+		w.commits(5*time.Second, w.bundles(d, 0)...)
+		return len(spoilt)
+	}
+	first := spoiltIn(5 * time.Second)
+	require.Positive(t, first)
+	require.LessOrEqual(t, spoiltIn(10*time.Second), first, "twice the time has no more failures")
 }

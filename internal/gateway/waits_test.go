@@ -103,6 +103,22 @@ func (w *world) requireWaits(byKind [][]*attempt, slack time.Duration) {
 	}
 }
 
+// With a replica of each chain beside the leader, every kind takes 5 hops.
+func TestWaitsOfMixedTrafficWithASeatOfEachChainAtHome(t *testing.T) {
+	skipIfShort(t)
+	w := newFourGateways(t)
+	w.Apart = apart(func(id wire.NodeID) int {
+		if id.Role == wire.RoleExecutor && id.Index == 0 {
+			return 0
+		}
+		return region(id)
+	})
+	w.mix(2*time.Second, 0, 1, 2, 3)
+	for i, attempts := range w.mix(3*time.Second, 0, 1, 2, 3) {
+		require.Less(t, w.slowest(attempts), 7*hop, mixedKinds[i].name)
+	}
+}
+
 // With -v this prints where the time goes.
 func TestWaitsOfMixedTrafficAcrossRegions(t *testing.T) {
 	skipIfShort(t)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/sig"
 	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/wire"
 )
@@ -106,4 +107,21 @@ func TestInOneDataCentreNoLeaderCanKeepTheLead(t *testing.T) {
 	c.awaitProgress(time.Second)
 	c.Run(200 * ms)
 	require.Positive(t, c.metric(c.sequencers[3], "nullify_votes_total", "deposed"))
+}
+
+// Only one voter is shown the proof, which is as if it alone had found the leader slow.
+func TestAVoterThatAloneDeposesALeaderGivesIn(t *testing.T) {
+	c := loaded(t)
+	c.spreadOut()
+	lone := c.sequencers[6]
+	vote := func(block byte) wire.Vote {
+		b := wire.Ballot{Kind: wire.Notarize, View: 5, Block: sig.Hash{block}}
+		return wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Signature: sim.Key(c.sequencers[0].ID).Sign(b.Digest(c.Network))}}
+	}
+	lone.Deliver(c.sequencers[1].ID, &wire.DoubleVote{First: vote(1), Second: vote(2)})
+	c.Run(time.Second)
+	refusals := c.metric(lone, "nullify_votes_total", "deposed")
+	require.Positive(t, refusals)
+	c.Run(time.Second)
+	require.Equal(t, refusals, c.metric(lone, "nullify_votes_total", "deposed"))
 }

@@ -7,8 +7,8 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// looksPerPatience is how often the pool's age is noted, and what has waited is sent to the leader (consensus/omissions.go).
-const looksPerPatience = 8
+// looksPerLimit is how often the pool's age is noted, and what has waited is sent to the leader (consensus/omissions.go).
+const looksPerLimit = 8
 
 // maxOmitted certificates from one peer are checked at a time.
 const maxOmitted = 64
@@ -20,13 +20,13 @@ type omissions struct {
 
 // passOnOmitted follows each slot.
 func (s *sequencer) passOnOmitted() {
-	now, patience := s.cfg.Now(), s.engine.Patience()
-	if now.Sub(s.omissions.lookedAt).Abs() < patience/looksPerPatience {
+	now, limit := s.cfg.Now(), s.engine.OmissionLimit()
+	if now.Sub(s.omissions.lookedAt).Abs() < limit/looksPerLimit {
 		return
 	}
 	s.omissions.lookedAt = now
 	_, leader, tip := s.engine.Coming()
-	certs, shares := s.pool.Age(now, patience/2, tip)
+	certs, shares := s.pool.Age(now, limit/2, tip)
 	if leader == s.cfg.Self {
 		return
 	}

@@ -134,6 +134,22 @@ func TestSlowLeaderIsRoutedAround(t *testing.T) {
 	})
 }
 
+// Its slices are not stale, but each is a few slots late.
+func TestFollowersLeaveASequencerThatIsPassedOver(t *testing.T) {
+	c := loaded(t)
+	slow := c.Node(c.gateway.follower.Source())
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, proposes := m.(*wire.Proposal); proposes && from == slow {
+			c.After(20*ms, func() { to.Deliver(from.ID, m) })
+			return nil
+		}
+		return m
+	}
+	c.await(2*time.Second, "the gateway to leave it", func() bool { return c.gateway.follower.Source() != slow.ID })
+	c.Run(2 * time.Second)
+	require.NotEqual(t, slow.ID, c.gateway.follower.Source())
+}
+
 func TestBusyDisksCauseNoStormOfTimeouts(t *testing.T) {
 	c := loaded(t)
 	c.WorkTime = 120 * ms

@@ -20,7 +20,7 @@ func (c *cluster) requireUnfitButServing(n *sim.Node) {
 	c.gateway.cfg.Send(&wire.AskSlice{}, n.ID)
 	c.Run(50 * ms)
 	require.Len(c.t, c.gateway.answers, 2)
-	require.Contains(c.t, c.gateway.answers, &wire.Fitness{})
+	require.Contains(c.t, c.gateway.answers, &wire.Fitness{Knows: wire.NewestRules})
 }
 
 func TestASequencerThatIsCutOffIsNotReady(t *testing.T) {

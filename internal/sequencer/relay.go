@@ -9,15 +9,11 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const (
-	// relaysPerSlot is how often in one slot interval a sequencer may pass on what it has gathered.
-	relaysPerSlot = 16
-	// everyView stands for the view of a relay that goes to all leaders.
-	everyView = ^wire.View(0)
-)
+// relaysPerSlot is how often in one slot interval a sequencer may pass on what it has gathered.
+const relaysPerSlot = 16
 
-// relay sends the coming leader the report shares that executors gave to this node. Far apart, the lead may move while
-// they travel, so they go to everyone, once, as receipts do.
+// relay sends the coming leader the report shares that executors gave to this node. Far apart, votes wait for
+// them, so they go to everyone, once, as receipts do.
 type relay struct {
 	cfg    node.Config
 	pool   *pool.Pool
@@ -49,7 +45,7 @@ func (r *relay) endTurn(now time.Time) (deadline time.Time) {
 	view, leader, tip := r.engine.Coming()
 	to := []wire.NodeID{leader}
 	if r.engine.Wide() {
-		view, to = everyView, everyone
+		view, to = pool.EveryView, everyone
 	} else if leader == r.cfg.Self {
 		return time.Time{}
 	}

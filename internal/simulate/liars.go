@@ -128,7 +128,7 @@ func (r *run) twins(seat wire.NodeID) {
 func (r *run) censor(seat wire.NodeID) {
 	r.add(seat, &liar{ignores: func(_ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Certificate, *wire.Announcement, *wire.ReportShare, *wire.ReportShares, *wire.RelayedShares:
+		case *wire.Certificate, *wire.Omitted, *wire.Announcement, *wire.ReportShare, *wire.ReportShares, *wire.RelayedShares:
 			return r.lie("censor", 1)
 		}
 		return false

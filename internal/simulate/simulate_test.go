@@ -44,7 +44,8 @@ func expected() []string {
 		"amendment", "upgrade", "report")
 	add("path/", "slot run ahead", "report made ahead", "undo", "proposed slot given up", "restart for a stuck call")
 	add("", "lie/bluffer", "lie/crook bluffs", "path/batch proposed on a hint", "path/block without votes of its own",
-		"path/vote for an earlier block of a train", "checked/"+votesOnProofs)
+		"path/vote for an earlier block of a train", "path/report proposed on a hint", "path/views abandoned at once",
+		"checked/"+votesOnProofs)
 	add("lie/", "launderer", "made-up branch", "a true slice after a forged one", "a slice that its header does not have")
 	for _, lie := range falsehoods {
 		add("lie/", lie.name)

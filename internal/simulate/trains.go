@@ -13,6 +13,7 @@ import (
 // trains is what the witness keeps to check votes that stand for several blocks, and that wait for certificates.
 type trains struct {
 	receipts map[sig.Hash]wire.MemberSet   // the storage seats that have signed for each batch
+	shares   map[sig.Hash]wire.MemberSet   // the executors that have signed each report, on any basis
 	runs     map[wire.NodeID][]wire.Ballot // each sequencer's votes to abandon views
 	voted    map[wire.NodeID][]wire.Ballot // each sequencer's votes to notarize, as far as their blocks may be undecided
 }
@@ -23,7 +24,30 @@ func (w *witness) noteReceipt(from wire.NodeID, root sig.Hash) {
 	w.trains.receipts[root] = signers
 }
 
+func reportKey(r *wire.Report) sig.Hash { return sig.Digest("report", r) }
+
+func (w *witness) noteShare(r *wire.Report, seat uint8) {
+	key := reportKey(r)
+	signers := w.trains.shares[key]
+	signers.Add(seat)
+	w.trains.shares[key] = signers
+}
+
+// mayBeProven counts each liar as a signer.
+func (w *witness) mayBeProven(r *wire.Report) bool {
+	signers := w.trains.shares[reportKey(r)]
+	for _, m := range w.machines {
+		if m.ID.Role == wire.RoleExecutor && m.ID.Chain == r.Chain && (m.liar != nil || r.Chain == w.forged) {
+			signers.Add(m.ID.Index)
+		}
+	}
+	return !w.registry.HasChain(r.Chain) || signers.Count() >= w.registry.ExecutorsAt(r.Chain, r.Slot).Quorum
+}
+
 func (w *witness) noteTrain(p *wire.Proposal) {
+	if len(p.Evidence.Warrants) == 1 && len(p.Block.Body.Reports) == 1 && !w.mayBeProven(&p.Block.Body.Reports[0]) {
+		w.saw("path/report proposed on a hint")
+	}
 	if p.Train.More {
 		w.saw("path/block without votes of its own")
 	}
@@ -50,6 +74,10 @@ func (w *witness) voteOnTrain(m *machine, b wire.Ballot) {
 		for i := range block.Body.Batches {
 			h := &block.Body.Batches[i].Header
 			w.holds(votesOnProofs, w.mayBeCertified(h), "%s votes in view %d, though storage has not signed for batch %d of slot %d",
+				m, b.View, i, block.Header.Slot)
+		}
+		for i := range block.Body.Reports {
+			w.holds(votesOnProofs, w.mayBeProven(&block.Body.Reports[i]), "%s votes in view %d, though no quorum has signed report %d of slot %d",
 				m, b.View, i, block.Header.Slot)
 		}
 	}
@@ -145,7 +173,7 @@ func (r *run) bluffer(seat wire.NodeID) {
 			*m = wire.Pace{BeatMicros: pick[uint32](r, 1, 1<<31), Thrifty: r.Chance(0.5), Skipped: wire.MemberSet{r.Rand.Uint64()}}
 		case *wire.VoteMACs:
 			if r.lie("bluffer", rate/100) {
-				return &wire.Unproven{Gateway: pick[uint8](r, 0, 1, 255)}
+				return &wire.Unproven{Hinter: pick(r, wire.Hinter{}, wire.Hinter{Gateway: 1}, wire.Hinter{Gateway: 255}, wire.Hinter{Chain: 1}, wire.Hinter{Chain: 999})}
 			}
 		}
 		return m

@@ -60,8 +60,9 @@ type vote struct {
 
 func newWitness(r *run) *witness {
 	return &witness{
-		trains: trains{runs: map[wire.NodeID][]wire.Ballot{}, receipts: map[sig.Hash]wire.MemberSet{}, voted: map[wire.NodeID][]wire.Ballot{}},
-		run:    r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
+		trains: trains{shares: map[sig.Hash]wire.MemberSet{},
+			runs: map[wire.NodeID][]wire.Ballot{}, receipts: map[sig.Hash]wire.MemberSet{}, voted: map[wire.NodeID][]wire.Ballot{}},
+		run: r, headers: map[wire.Slot]wire.BlockHeader{}, facts: map[fact]sig.Hash{}, votes: map[vote]sig.Hash{},
 		voted: map[wire.NodeID]wire.View{}, complete: map[wire.NodeID]wire.Slot{},
 		stored: map[sig.Hash]bool{}, offered: map[wire.ChainID]int{},
 		admitted: map[fact]bool{}, verdicts: map[wire.ChainID]int{},
@@ -104,6 +105,12 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.noteTrain(m)
 	case *wire.Receipt:
 		w.noteReceipt(from.ID, m.Root)
+	case *wire.ReportShare:
+		w.noteShare(&m.Report, m.Endorsement.Index)
+	case *wire.ReportShares:
+		for i, cover := range m.Warrants[0].Covers {
+			w.noteShare(&m.Reports[i], cover.Index)
+		}
 	}
 	if sender.liar != nil || w.lacksLoss(sender) {
 		return

@@ -28,8 +28,14 @@ type Ran struct {
 	Reported Slot // of the sender's newest report
 }
 
-// Unproven tells the other sequencers that a vote has had to wait too long for a gateway's certificate.
-type Unproven struct{ Gateway uint8 }
+// Unproven tells the other sequencers that a vote has had to wait too long for the proof of a hint.
+type Unproven struct{ Hinter }
+
+// Hinter is the chain whose report was proposed on its first signature, or else the gateway whose batch was proposed before its certificate.
+type Hinter struct {
+	Chain   ChainID
+	Gateway uint8
+}
 
 // Omitted passes on to a leader the certificate of a batch that has waited long. Its signatures show that it is true.
 type Omitted struct{ Certificate }
@@ -61,7 +67,12 @@ func (r *Ran) Code(c *codec.Coder) {
 }
 
 // Code implements codec.Value.
-func (u *Unproven) Code(c *codec.Coder) { codec.Uint(c, &u.Gateway) }
+func (h *Hinter) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Chain)
+	if codec.Uint(c, &h.Gateway); h.Chain != 0 && h.Gateway != 0 {
+		c.Fail("a hint is of a chain or of a gateway")
+	}
+}
 
 // Code implements codec.Value.
 func (p *Pace) Code(c *codec.Coder) {

@@ -33,12 +33,7 @@ const (
 )
 
 // The time of sealing, far apart.
-const (
-	// Of the latest storingSamples batches, all but storingOutliers set the margin.
-	storingSamples, storingOutliers = 128, 1
-	// relayTime is what a near sequencer's relay and the leader's check add to the way of receipts.
-	relayTime = 3 * time.Millisecond
-)
+const ()
 
 // Resends.
 const (

@@ -28,14 +28,11 @@ type announcement struct {
 	queued            bool
 }
 
-// ProposeOnHint lets this node's blocks have batches without certificates, for as long as takes allows each.
-func (p *Pool) ProposeOnHint(takes func(gateway uint8, announced time.Time) bool) {
-	p.takesHint = takes
-}
-
-// onHint reports whether a batch would be proposed without its certificate.
+// onHint reports whether a batch would be proposed without its certificate. Far apart, that takes a first receipt too. It costs only a
+// sync, and a gateway that cannot reach storage would hold up the others for half a second.
 func (p *Pool) onHint(b *pendingBatch) bool {
-	return !b.valid && b.announcement != nil && p.takesHint != nil && p.takesHint(b.Header.Lane.Gateway, b.at)
+	return !b.valid && b.announcement != nil && p.hints != nil && (b.storing.Count() > 0 || !p.hints.Wide()) &&
+		p.hints.TakesHint(wire.Hinter{Gateway: b.Header.Lane.Gateway}, b.at)
 }
 
 // Announce takes a batch that its gateway has begun to store.
@@ -61,17 +58,7 @@ func inBatch(h *wire.BatchHeader, chains []wire.ChainID) (in []wire.ChainID) {
 	return in
 }
 
-// Unproven returns the gateways of the batches that a block lists without signers, and of which this node does not know
-// that a quorum of storage has them.
-func (p *Pool) Unproven(block *wire.Block) (gateways wire.MemberSet) {
-	for i := range block.Body.Batches {
-		if batch := &block.Body.Batches[i]; len(batch.Signers) == 0 && !p.proves(&batch.Header) {
-			gateways.Add(batch.Header.Lane.Gateway)
-		}
-	}
-	return gateways
-}
-
+// proves reports whether this node knows that a quorum of storage has a batch.
 func (p *Pool) proves(h *wire.BatchHeader) bool {
 	b := p.batchAt(h)
 	if b == nil {

@@ -53,9 +53,10 @@ func (p *Pool) Age(now time.Time, limit time.Duration, tip *ledger.State) (certs
 			}
 		}
 		for r := range p.admissible(tip, chain) {
-			if bytes += ledger.ReportBytes(r.report); longerThan(r.since, now, limit) && bytes <= ledger.MaxReportsBytes {
+			quorum := r.quorumIn(tip.Registry())
+			if bytes += ledger.ReportBytes(r.report); quorum != nil && longerThan(r.since, now, limit) && bytes <= ledger.MaxReportsBytes {
 				shares.Reports = append(shares.Reports, *r.report)
-				e.add(r.basis, r.quorumIn(tip.Registry()))
+				e.add(r.basis, quorum)
 			}
 		}
 	}
@@ -100,7 +101,8 @@ func (p *Pool) Omits(parent *ledger.State, block *ledger.Entry, after *ledger.St
 	}
 	for _, chain := range p.reporting {
 		for r := range p.admissible(after, chain) {
-			if r.report.Slot <= parent.Slot && ((roomy && longerThan(r.since, p.agedAt, limit)) || longerThan(r.next, p.agedAt, limit)) &&
+			if r.report.Slot <= parent.Slot && r.quorumIn(after.Registry()) != nil &&
+				((roomy && longerThan(r.since, p.agedAt, limit)) || longerThan(r.next, p.agedAt, limit)) &&
 				beside().AddReport(r.report) == nil && (r.report.Prev != parent.LastReport(chain) || alone().AddReport(r.report) == nil) {
 				return true
 			}
