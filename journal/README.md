@@ -2,8 +2,6 @@
 
 Each entry records one decision: the problem, what was tried, and why one way was chosen. It describes the code of its day, and its figures are of that code.
 The [manual](../README.md#the-manual) describes the present. Each bug that was fixed has an entry too, in [an index of its own](bugs/README.md).
-Three designs are [built, but not in the tree](unmerged/README.md): trains, withdrawals and packs.
-
 ## Ordering
 
 - [Timeouts, skipping and pace in Simplex](consensus-timing.md)

@@ -12,7 +12,7 @@ votes of four of them, and found three causes.
 
 ## What we chose
 
-**Blame, and the better of holder and deputy** (`internal/consensus/terms.go`). Passing over a holder costs nothing, so
+**Blame, and the better of holder and deputy** (since replaced by [a lead that lasts](lasting-leader.md)). Passing over a holder costs nothing, so
 it can be done on little evidence and for long. Skipping a leader in turn costs a view, and keeps its short penalties.
 
 **A spoilt view stops votes ahead only for the views that it can have spent.** From the (f + 2)-th spoilt view on the
