@@ -73,9 +73,14 @@ func TestAVoterFallsBackOnSignaturesOfAReport(t *testing.T) {
 	}
 	require.Equal(t, []int{0, 1, 0}, []int{unchecked(1), unchecked(2), unchecked(3)})
 
+	voter := pooltest.PoolOf(l.Network, l.State, 1)
+	require.Empty(t, voter.Unproven(proposal, after))
 	proposal.Evidence.Warrants[1] = proposal.Evidence.Warrants[0]
-	_, err := pooltest.PoolOf(l.Network, l.State, 1).Unchecked(proposal, after)
-	require.ErrorIs(t, err, wire.ErrNoQuorum, "one executor twice")
+	require.Zero(t, unchecked(1))
+	require.Equal(t, []wire.Hinter{{Chain: 1}}, voter.Unproven(proposal, after), "one executor twice is only a hint")
+	proposal.Evidence.Warrants = nil
+	_, err := voter.Unchecked(proposal, after)
+	require.ErrorIs(t, err, wire.ErrNoQuorum)
 }
 
 func TestLyingGatewayHarmsOnlyItself(t *testing.T) {
