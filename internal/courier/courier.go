@@ -92,20 +92,25 @@ func (c *Courier) follow(ctx context.Context) error {
 		}
 		return nil
 	})
-	group.Go(func() error {
-		for span, err := range c.Client.FollowMatching(ctx, c.Home, cursor, client.Filter{Account: errand.Board}) {
-			if err != nil {
-				return err
-			}
-			home, _ := c.Client.Network().ChainNamed(c.Home)
-			for i := range span.Outcomes {
-				for _, news := range errand.Read(home, span.Outcomes[i].Events) {
-					c.take(ctx, group, news)
+	// To prove that nothing is left out takes a read for each 100 outcomes, which every errand would wait for. So the courier acts on a
+	// gateway's word, and the proven stream only brings what that has left out.
+	var heard merger
+	for _, proven := range []bool{false, true} {
+		group.Go(func() error {
+			for span, err := range c.Client.FollowMatching(ctx, c.Home, cursor, client.Filter{Account: errand.Board, Unproven: !proven}) {
+				if err != nil {
+					return err
 				}
+				home, _ := c.Client.Network().ChainNamed(c.Home)
+				heard.add(span.Outcomes, proven, func(o *client.ChainOutcome) {
+					for _, news := range errand.Read(home, o.Events) {
+						c.take(ctx, group, news)
+					}
+				})
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 	return group.Wait()
 }
 
