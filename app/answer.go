@@ -74,9 +74,17 @@ func steadyOf[A, R any](from origin, run func(*View, A) (R, error)) steadyQuery 
 	}
 }
 
+// DescribeAnswers lists AnswerCall and StoredQuery, as DescribeKeys does its own.
+func DescribeAnswers() Description {
+	return Description{
+		Calls:   []Method{methodOf[Question, None](AnswerCall, "Sends a steady query's answer to another leg.")},
+		Queries: []Method{methodOf[StoredKey, StoredValue](StoredQuery, "Returns what a key holds.")},
+	}
+}
+
 func (p *program) declareAnswers() {
-	declare(origin{}, p.calls, new([]Method), AnswerCall, "Sends a steady query's answer to another leg.", p.answer)
-	declare(origin{}, p.queries, new([]Method), StoredQuery, "Returns what a key holds.", func(ctx *Context, s StoredKey) (StoredValue, error) {
+	declare(origin{}, p.calls, new([]Method), AnswerCall, "", p.answer)
+	declare(origin{}, p.queries, new([]Method), StoredQuery, "", func(ctx *Context, s StoredKey) (StoredValue, error) {
 		return showStored(&ctx.View, s)
 	})
 	p.steady[StoredQuery] = steadyOf(origin{}, showStored)

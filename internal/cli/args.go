@@ -197,8 +197,10 @@ func (in *Invocation) describe(chains ...string) error {
 	}
 	descriptions, err := in.reader().Describe(in.ctx, missing...)
 	for i := range descriptions {
-		d, keys := &descriptions[i], app.DescribeKeys()
-		d.Calls, d.Queries = append(d.Calls, keys.Calls...), append(d.Queries, keys.Queries...)
+		d := &descriptions[i]
+		for _, common := range []app.Description{app.DescribeKeys(), app.DescribeAnswers()} {
+			d.Calls, d.Queries = append(d.Calls, common.Calls...), append(d.Queries, common.Queries...)
+		}
 		in.described[missing[i]] = d
 	}
 	return err
@@ -221,7 +223,7 @@ func (in *Invocation) argsFor(chain, name string, methods []app.Method, value an
 
 // builtIn reports whether every chain has the method.
 func builtIn(m app.Method) bool {
-	return slices.Contains([]string{app.DescribeQuery, app.TryQuery, app.KeysQuery, app.SetKeysCall}, m.Name)
+	return slices.Contains([]string{app.DescribeQuery, app.TryQuery, app.KeysQuery, app.SetKeysCall, app.AnswerCall, app.StoredQuery}, m.Name)
 }
 
 func methodNames(methods []app.Method) (list []string) {

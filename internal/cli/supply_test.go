@@ -70,6 +70,16 @@ func assetSteps(u *user) {
 	u.run(0, "supply usd@2", "supply of 450", "Found 450")
 	u.run(0, "supply usd@2 --chains points", "not examined", "Found 250")
 
+	u.write("answer.toml", `signer = "gil"
+		[[legs]]
+		chain = "exchange"
+		call = "_answer"
+		args = { to = "cards", query = "mark", args = { market = 3 }, field = "price" }
+		[[legs]]
+		chain = "cards"
+		call = "send"`)
+	u.run(exitAborted, "bundle answer.toml", "left out the message from chain 1") // which is all that fails
+
 	u.write("cash.toml", `signer = "gil"
 		[[legs]]
 		chain = "points"
