@@ -14,14 +14,17 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
+// withoutRunningAhead keeps a bundle open for a while. In one train it would be final as soon as it is saved.
+func withoutRunningAhead(_, _ *sim.Node, m wire.Message) wire.Message {
+	if _, shown := m.(*wire.ProposedSlice); shown {
+		return nil
+	}
+	return m
+}
+
 func TestBundleIsSavedThenProvisionalThenFinal(t *testing.T) {
 	w := newWorld(t)
-	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message { // in one train it would be final as soon as it is saved
-		if _, shown := m.(*wire.ProposedSlice); shown {
-			return nil
-		}
-		return m
-	}
+	w.Filter = withoutRunningAhead
 	a := w.send(add(2), add(1))
 	w.commits(time.Second, a)
 	require.Equal(t, []gateway.Stage{gateway.Saved, gateway.Provisional, gateway.Final}, a.stages())
@@ -253,6 +256,7 @@ func TestProvisionalResultsComeOnlyOnRequestAndFromOneExecutor(t *testing.T) {
 
 func TestATagInUseIsRefusedAndACancelLeavesTheOtherTagsOfItsID(t *testing.T) {
 	w := newWorld(t)
+	w.Filter = withoutRunningAhead
 	raw, stages := codec.Encode(w.sign(time.Minute, add(1), add(2))), map[uint64][]gateway.Stage{}
 	var session gateway.Session
 	w.on(0, func(g *gateway.Gateway) {

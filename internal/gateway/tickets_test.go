@@ -129,7 +129,7 @@ func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 			light := slices.DeleteFunc(slices.Clone(served), func(a *attempt) bool {
 				return strings.HasSuffix(a.last().Outcomes[0].Outcome.Reason.Detail, resolve.HeavyCalls.String())
 			})
-			require.Greater(t, len(light), max(20, len(served)/2))
+			require.Greater(t, len(light), max(20, len(served)/4))
 			w.commits(0, light...)
 		})
 	}

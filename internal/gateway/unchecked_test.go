@@ -39,6 +39,13 @@ func TestSignaturesAreLeftToAClientThatVerifies(t *testing.T) {
 	require.NoError(t, reply.Readings[0].Verify(w.Network))
 
 	w.spoilSignatures()
+	spoil := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message { // a standby that is not at rest yet could outrun the liar
+		if w.verifies && from.ID.Chain == 1 && w.Network.Executors(1).Standby(from.ID.Index) && to.ID.Role == wire.RoleGateway {
+			return nil
+		}
+		return spoil(from, to, m)
+	}
 	s := w.sign(time.Minute, add(1))
 	a := w.submit(0, s)
 	require.True(t, w.RunUntil(time.Second, func() bool { return a.last().Stage == gateway.Final }))
