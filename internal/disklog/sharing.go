@@ -195,6 +195,17 @@ func (a *Archiver) noteCrowding(found crowding) {
 	}
 }
 
+// Claim is for an owner that puts files of its own in the archive. It finds out whether one more may depend on it.
+func (a *Archiver) Claim(done func(allowed bool, err error)) {
+	var found crowding
+	var err error
+	claim := a.claimArchive()
+	a.cfg.Work(func() { found, err = claim() }, func() {
+		a.noteCrowding(found)
+		done(found != shutOut, err)
+	})
+}
+
 // claimArchive returns a Work that says whether a segment may leave the disk now.
 func (a *Archiver) claimArchive() func() (crowding, error) {
 	s := a.sharing()

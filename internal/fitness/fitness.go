@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pack"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -27,17 +28,17 @@ type Guard interface {
 	Check() (bool, error)
 }
 
-// Need is how many others of a committee must be fit.
-type Need func(wire.Thresholds) int
+// Need is how many others of a committee must be fit. In a storage group, it takes so many holders to rebuild all that is saved.
+type Need func(t wire.Thresholds, holders int) int
 
 // Quorum leaves a committee that works without the seat.
-func Quorum(t wire.Thresholds) int { return min(t.Quorum, t.Quorum+t.Absent-1) }
+func Quorum(t wire.Thresholds, _ int) int { return min(t.Quorum, t.Quorum+t.Absent-1) }
 
-// Rebuild leaves storage the shards that rebuild a batch, if every answer is true.
-func Rebuild(t wire.Thresholds) int { return t.Shards() }
+// Rebuild leaves storage the shards that rebuild a batch, and the stripes that rebuild a pack, if every answer is true.
+func Rebuild(_ wire.Thresholds, holders int) int { return holders }
 
-// SureRebuild leaves storage those shards though every liar's answer is false.
-func SureRebuild(t wire.Thresholds) int { return t.Shards() + t.Liars }
+// SureRebuild leaves storage those though every liar's answer is false.
+func SureRebuild(t wire.Thresholds, holders int) int { return holders + t.Liars }
 
 // Replaces reports whether a change takes a sequencer's or a storage node's seat from its key, and so gives up that node's data.
 func Replaces(n *wire.Network, seat *wire.SeatChange) bool {
@@ -50,11 +51,12 @@ func Replaces(n *wire.Network, seat *wire.SeatChange) bool {
 
 // Poll gathers the answers of the committee of a sequencer's or a storage node's seat.
 type Poll struct {
-	cfg   node.Config
-	seat  wire.NodeID
-	ask   wire.AskFitness
-	began time.Time
-	fit   wire.MemberSet // by index in the committee
+	cfg    node.Config
+	seat   wire.NodeID
+	ask    wire.AskFitness
+	began  time.Time
+	fit    wire.MemberSet // by index in the committee
+	packed wire.MemberSet // the fit ones that say so
 }
 
 // NewPoll returns a poll that has asked nobody yet.
@@ -66,7 +68,9 @@ func NewPoll(cfg node.Config, seat wire.NodeID, ask wire.AskFitness) *Poll {
 func (p *Poll) Hear(from wire.NodeID, answer *wire.Fitness) {
 	wanted, _ := p.position(p.seat)
 	if group, index := p.position(from); answer.Request == p.ask.Request && answer.Fit && from.Role == p.seat.Role && group == wanted {
-		p.fit.Add(index)
+		if p.fit.Add(index); answer.Packed {
+			p.packed.Add(index)
+		}
 	}
 }
 
@@ -97,9 +101,9 @@ func (p *Poll) Check(need Need) (bool, error) {
 	}
 	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
 	for size := max(firstSize, int(index)+1); size <= max(committee.Size(), int(index)+1); size++ {
-		needed := need(committee.Thresholds)
+		needed := need(committee.Thresholds, 0)
 		if p.seat.Role == wire.RoleStorage {
-			needed = need(n.GroupThresholds(size))
+			needed = need(n.GroupThresholds(size), p.holders(size))
 		}
 		switch others := p.others(size, index); {
 		case others >= needed:
@@ -112,6 +116,16 @@ func (p *Poll) Check(need Need) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// holders is how many of a storage group's first seats rebuild all that was saved while it had that size. If enough are fit for its
+// batches, more than may lie have said whether it has packs.
+func (p *Poll) holders(size int) int {
+	t := p.cfg.Network.GroupThresholds(size)
+	if p.packed.Count() > t.Liars {
+		return max(t.Shards(), size-pack.MarginAt(size, t))
+	}
+	return t.Shards()
 }
 
 func (p *Poll) late() bool { return p.cfg.Now().Sub(p.began) >= Patience }

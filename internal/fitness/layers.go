@@ -29,7 +29,7 @@ func LayersOf(n *wire.Network, topic wire.ChainID) []Layer {
 		if slices.Contains(n.GroupsInUse(), group) {
 			layer.Needed = c.Quorum
 		} else if n.EverUsed(group) {
-			layer.Needed = SureRebuild(c.Thresholds)
+			layer.Needed = SureRebuild(c.Thresholds, c.Shards())
 		}
 		layers = append(layers, layer)
 	}

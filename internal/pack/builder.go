@@ -59,6 +59,9 @@ func (b *Builder) AddBlock(block *wire.FinalBlock) error {
 // Wanted lists the sections of the last block that are yet to be added, in their order.
 func (b *Builder) Wanted() []Ref { return b.wanted }
 
+// Progress returns the slot of the last block, and the bytes of the frames that have ended.
+func (b *Builder) Progress() (last wire.Slot, bytes uint64) { return b.pack.Last, b.stripes.bytes }
+
 // AddSection takes the first of the Wanted sections. It keeps no reference to the content.
 func (b *Builder) AddSection(content Content) error {
 	if b.err == nil {

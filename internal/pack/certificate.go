@@ -11,9 +11,11 @@ import (
 
 // Margin is how many of a pack's signers may lie or lose their stripes. It is what a batch of the group bears when it is saved,
 // and never less than under the usual quorums: 5 in a group of 12, 3 in one of 6 or 7, and 2 in one of 4 or 5.
-func Margin(group *wire.Committee) int {
-	size := group.Size()
-	return max(batchMargin(size, group.Thresholds), batchMargin(size, wire.Bounds{}.At(size)))
+func Margin(group *wire.Committee) int { return MarginAt(group.Size(), group.Thresholds) }
+
+// MarginAt is the Margin of a group while it has some size.
+func MarginAt(size int, t wire.Thresholds) int {
+	return max(batchMargin(size, t), batchMargin(size, wire.Bounds{}.At(size)))
 }
 
 func batchMargin(size int, t wire.Thresholds) int {

@@ -76,6 +76,14 @@ type Tree struct {
 	InPack []sig.Hash
 }
 
+// Add takes the next true chunk of a stripe.
+func (t *Tree) Add(c Chunk) { t.Leaves, t.InPack = append(t.Leaves, leaf(c.Data)), c.InPack }
+
+// Of reports whether it is the tree of one of a pack's stripes.
+func (t *Tree) Of(p *wire.Pack, stripe uint8) bool {
+	return len(t.Leaves) == Rows(p) && merkle.Verify(p.Root, merkle.New(t.Leaves).Root(), int(stripe), int(p.Coding.Shards), t.InPack)
+}
+
 // Prover adds the proofs to one stripe's chunks.
 type Prover struct {
 	stripe merkle.Tree

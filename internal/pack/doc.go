@@ -1,5 +1,5 @@
-// Package pack codes a range of the log again, for keeping. It has the format and its checks, and no node uses it yet.
-// journal/packs.md has the protocol around it.
+// Package pack codes a range of the log again, for keeping. It has the format and its checks.
+// Package storage/packing has the protocol around it.
 //
 // A pack has one stream of records for the blocks, and one for each chain's sections. Streams are cut into frames, each of which
 // is compressed by itself. The body is the frames in the order in which they filled, and then their index:

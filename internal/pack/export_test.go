@@ -7,7 +7,7 @@ import (
 
 const FrameBytes, MaxOpenBytes, MaxPlainBytes = frameBytes, maxOpenBytes, maxPlainBytes
 
-var Leaf, DecodeIndex, Expand = leaf, decodeIndex, expand
+var Leaf, Expand = leaf, expand
 
 func (b *Builder) SetCompressor(compress func(plain, buffer []byte) []byte) { b.compress = compress }
 

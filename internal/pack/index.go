@@ -33,8 +33,8 @@ func comparePlaces(a, b wire.Place) int {
 	return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Batch, b.Batch))
 }
 
-// decodeIndex takes only frames that fill the body, and whose places rise in each stream.
-func decodeIndex(p *wire.Pack, data []byte) (*Index, error) {
+// DecodeIndex takes the bytes of the IndexExtent, and only frames that fill the body, and whose places rise in each stream.
+func DecodeIndex(p *wire.Pack, data []byte) (*Index, error) {
 	x := &Index{streams: map[wire.ChainID][]Frame{}}
 	if err := codec.Decode(data, &x.frames); err != nil {
 		return nil, fmt.Errorf("%w: its index: %w", ErrUnsound, err)

@@ -14,11 +14,11 @@ type Reader struct {
 
 // ReadIndex fetches the pack's index.
 func (s *Stripes) ReadIndex() (*Index, error) {
-	data, err := s.read(s.pack.Bytes-uint64(s.pack.IndexBytes), s.pack.IndexBytes)
+	data, err := s.read(IndexExtent(&s.pack))
 	if err != nil {
 		return nil, err
 	}
-	return decodeIndex(&s.pack, data)
+	return DecodeIndex(&s.pack, data)
 }
 
 // NewReader takes the index that was read from the same pack, which a caller may keep for many readers.
@@ -57,7 +57,7 @@ func (r *Reader) Section(ref Ref) (Content, error) {
 }
 
 func (r *Reader) records(f Frame) ([]byte, error) {
-	stored, err := r.stripes.read(f.offset, f.Stored)
+	stored, err := r.stripes.read(f.Extent())
 	if err != nil {
 		return nil, err
 	}

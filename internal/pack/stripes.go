@@ -129,10 +129,10 @@ func (s *Stripes) walk(offset, length uint64, visit func([]byte) error) error {
 	return nil
 }
 
-func (s *Stripes) read(offset uint64, length uint32) (data []byte, _ error) {
-	err := s.walk(offset, uint64(length), func(part []byte) error {
+func (s *Stripes) read(e Extent) (data []byte, _ error) {
+	err := s.walk(e.Offset, uint64(e.Length), func(part []byte) error {
 		if data == nil { // A length takes memory only once a holder has answered.
-			data = make([]byte, 0, length)
+			data = make([]byte, 0, e.Length)
 		}
 		data = append(data, part...)
 		return nil
@@ -140,22 +140,39 @@ func (s *Stripes) read(offset uint64, length uint32) (data []byte, _ error) {
 	return data, err
 }
 
-// Recode makes a pack of the same body at another rate, or for a group that has grown. It needs vouchers of its own.
-func (s *Stripes) Recode(needed, stripes uint8, sink Sink) (*Built, error) {
-	out, err := newStriper(wire.Coding{Needed: needed, Shards: stripes, Group: s.pack.Coding.Group}, sink)
+// Repair makes every stripe and tree again. What the sink was given counts only if it succeeds.
+func (s *Stripes) Repair(sink Sink) (*Built, error) {
+	copier, err := NewCopier(s.pack, sink)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.walk(0, s.pack.Bytes, out.write); err != nil {
+	if err := s.walk(0, s.pack.Bytes, copier.Add); err != nil {
 		return nil, err
 	}
-	return out.finish(s.pack)
+	return copier.Finish()
 }
 
-// Repair makes every stripe and tree again. What the sink was given counts only if it succeeds.
-func (s *Stripes) Repair(sink Sink) (*Built, error) {
-	built, err := s.Recode(s.pack.Coding.Needed, s.pack.Coding.Shards, sink)
-	if err == nil && built.Pack != s.pack {
+// Copier is Repair for a caller that gets the chunks itself.
+type Copier struct {
+	pack wire.Pack
+	out  *striper
+}
+
+// NewCopier takes a pack that has passed its Check.
+func NewCopier(p wire.Pack, sink Sink) (*Copier, error) {
+	out, err := newStriper(p.Coding, sink)
+	return &Copier{p, out}, err
+}
+
+// Add takes the next data chunk, row by row.
+func (c *Copier) Add(chunk []byte) error {
+	return c.out.write(chunk[:min(uint64(len(chunk)), c.pack.Bytes-c.out.bytes)])
+}
+
+// Finish fails with ErrUnsound unless the stripes that it has made are the pack's.
+func (c *Copier) Finish() (*Built, error) {
+	built, err := c.out.finish(c.pack)
+	if err == nil && built.Pack != c.pack {
 		return nil, fmt.Errorf("%w: its stripes are not the coding of one body", ErrUnsound)
 	}
 	return built, err

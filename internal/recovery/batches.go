@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/dispersal"
+	"harborline.example/harborline/internal/pack"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -59,9 +61,21 @@ func (s *Survey) Gaps() (gaps []Gap) {
 		lacking := last.Owed > 0 && last.Complete < end.Final.Header.Slot
 		if end.Network.EverUsed(group) && (lacking || end.behind(last.Complete)) {
 			gaps = append(gaps, Gap{group, last.Complete, lacking})
+		} else if striped := s.striped(end, c); striped < end.Final.Header.Slot {
+			gaps = append(gaps, Gap{Group: group, After: striped})
 		}
 	}
 	return gaps
+}
+
+// striped is the slot up to which enough of a group's nodes hold the stripes of its packs. Once enough say that they lack one, they owe
+// its batches, so this matters only while some are silent or have yet to look.
+func (s *Survey) striped(end *End, c *wire.Committee) wire.Slot {
+	needed := s.nthBy(end, c, 1, func(l *wire.LogState) uint64 { return uint64(l.Stripes) }).Stripes
+	if needed == 0 {
+		return math.MaxUint64
+	}
+	return s.nthBy(end, c, min(int(needed), c.Size()-pack.Margin(c)), func(l *wire.LogState) uint64 { return uint64(l.Striped) }).Striped
 }
 
 // isLost reports whether the seats that do not lack a batch surely have too few shards of it.

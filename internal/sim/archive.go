@@ -16,10 +16,11 @@ import (
 
 // Archive is a node.Archive in memory. Its exported fields may be changed at any time.
 type Archive struct {
-	Files map[string][]byte
-	Down  bool // every call fails
-	Lying bool // every byte read is wrong
-	Gets  int
+	Files     map[string][]byte
+	Down      bool // every call fails
+	Lying     bool // every byte read is wrong
+	Forgetful bool // a Put succeeds, and stores nothing
+	Gets      int
 	// BadByte is, for some files, an offset at which reads fail.
 	BadByte map[string]int
 
@@ -37,7 +38,7 @@ func (a *Archive) Put(name string, data *io.SectionReader) error {
 		return errArchiveDown
 	}
 	file, err := io.ReadAll(data)
-	if err == nil {
+	if err == nil && !a.Forgetful {
 		a.Files[name], a.order[name] = file, cmp.Or(a.order[name], len(a.order)+1)
 	}
 	return err

@@ -120,7 +120,7 @@ func (n *Node) passOver(gap slots) {
 }
 
 func (u *update) addGap(gap slots) {
-	u.checkpoint.Gaps = u.checkpoint.Gaps.With(gap).Without(u.checkpoint.Paged...)
+	u.checkpoint.Gaps = u.checkpoint.Gaps.With(gap).Without(u.checkpoint.Paged...).Without(u.checkpoint.Packed...)
 }
 
 // hasGap reports whether there are slots before the head that the node has not accounted for.
@@ -162,6 +162,7 @@ func (n *Node) backfillOn() {
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()
 	case (!caughtUp && !n.unplaceable()) || (!rested && now.Sub(b.stalledAt) < archivePatience):
+	case n.packs != nil && n.packs.Learning(): // packs may close the gap
 	case len(gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
 		n.readGap(gaps[0])
 	case rested && caughtUp:

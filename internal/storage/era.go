@@ -38,6 +38,7 @@ func (x *index) enterEra(n *wire.Network, seatAdded wire.Slot, end disklog.Posit
 	if p.Head > kept {
 		lost := slots{After: kept, Until: p.Head}
 		u.doubtPages(lost)
+		u.forgetPacks(seatAdded, kept)
 		p.Gaps, p.Passed = p.Gaps.Without(lost), min(p.Passed, kept)
 		p.Head, p.HeadTime, p.HeadBlock, p.LastSlice = kept, 0, sig.Hash{}, 0
 		p.Unclaimed = max(p.Unclaimed, n.EraBegan())
@@ -58,6 +59,7 @@ func (x *index) unclaimAfter(kept wire.Slot) error {
 		if usage.Oldest > kept {
 			usage.Oldest = 0
 		}
+		usage.Newest = min(usage.Newest, kept)
 		l.Slot, l.Signed = 0, false
 		u.place(sig.Hash(key[1:]), l)
 		return true
@@ -129,9 +131,13 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		answer(nil)
 		return
 	}
-	answer(&wire.LogState{
+	state := &wire.LogState{
 		Era: n.cfg.Network.Era(), Clock: wire.TimeOf(n.cfg.Now()), Slot: n.reached(), Time: n.follower.Mark().Time,
 		Complete: n.books.complete, Owed: n.books.checkpoint.owed(),
-		Lacks: n.archiveFault() || n.damaged() || n.doubtsLocations() || n.owesUnread(),
-	})
+		Lacks: n.archiveFault() || n.damaged() || n.doubtsLocations() || n.owesUnread() || n.lacksStripes(),
+	}
+	if state.Stripes = n.stripesNeeded(); state.Stripes > 0 {
+		state.Striped = n.packs.HeldThrough()
+	}
+	answer(state)
 }

@@ -49,6 +49,9 @@ func (n *Node) foldIfDue() {
 		n.doubtsLocations() || n.diskFull() {
 		return
 	}
+	if n.packs != nil { // a page would claim to list all the batches of slots whose shards may be gone
+		return
+	}
 	if k.checkpoint.Head < n.cfg.Network.LastLoss() { // a page that leaves a batch out must be lost with the give-up
 		return
 	}

@@ -14,13 +14,15 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-const indexVersion = 5
+// An index without a pack has the bytes of version 5.
+const indexVersion = 6
 
 // The first byte of each key. Lost debts sort before missed ones, and so are repaired first.
 const (
 	batchKeys     = 'b' // root: location
 	checkpointKey = 'c'
 	givenUpKey    = 'g' // the lost slots that an earlier release has cut out of the gaps
+	packKeys      = 'k' // last slot: packing.Ordered
 	lostKeys      = 'l' // slot, root: the header, if it is known
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef
@@ -69,6 +71,10 @@ type checkpoint struct {
 	Unscanned   spans.Set[disklog.Segment] // archived, and may have records for the gaps
 	AdoptAt     disklog.Position           // each page before this has been adopted, or passed over
 	Folded      disklog.Segment            // the last that a page points into
+
+	PackedTo wire.Slot            // the last of the packs that the slots up to Head have ordered
+	Packed   spans.Set[wire.Slot] // up to there, and in no gap: those whose shards the node need not have
+	Striped  wire.Slot            // the node has held its stripes of the packs up to here
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
@@ -103,10 +109,14 @@ type usage struct {
 	Live, Dead uint64
 	Damaged    bool
 	Oldest     wire.Slot // of its ordered batches; zero if it has none, or an index before version 5 entered them
+	Newest     wire.Slot // the same, before version 6
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
-	version := uint8(indexVersion)
+	version := uint8(5)
+	if p.PackedTo > 0 {
+		version = indexVersion
+	}
 	c.VersionUpTo(&version, indexVersion)
 	codec.Uint(c, &p.Head)
 	for _, position := range []*disklog.Position{&p.From, &p.End, &p.ScrubAt, &p.ScanAt, &p.ScanEnd} {
@@ -140,6 +150,11 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	if version > 4 {
 		codec.Uint(c, &p.Passed)
 	}
+	if version > 5 {
+		codec.Uint(c, &p.PackedTo)
+		p.Packed.Code(c)
+		codec.Uint(c, &p.Striped)
+	}
 }
 
 // mark tells the log that the index is of.
@@ -165,6 +180,10 @@ func (u *usage) Code(c *codec.Coder) {
 	known := u.Oldest != 0
 	if c.Mark('o', &known); known {
 		codec.Uint(c, &u.Oldest)
+	}
+	known = u.Newest != 0
+	if c.Mark('n', &known); known {
+		codec.Uint(c, &u.Newest)
 	}
 }
 

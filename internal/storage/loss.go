@@ -23,9 +23,11 @@ const (
 	reviewedDebts = 1 << 16
 )
 
-// writeOff is a pass over the debts that waives those which were given up. Each start makes one, if the log has a loss.
+// writeOff is a pass over the debts that waives those which were given up, and forgives those which are packed. Each start makes one,
+// if the log has a loss or a pack.
 type writeOff struct {
 	loss   wire.Slot // the newest when the pass began
+	packed wire.Slot // the same
 	cursor []byte    // nil once it has ended
 }
 
@@ -65,8 +67,8 @@ func (n *Node) nextWriteOff() []byte {
 	if len(n.cfg.LostSlots) > 0 && n.standing.placed {
 		loss = max(loss, 1)
 	}
-	if loss != n.writeOff.loss {
-		n.writeOff = writeOff{loss: loss, cursor: []byte{lostKeys}}
+	if packed := n.books.checkpoint.PackedTo; loss != n.writeOff.loss || packed != n.writeOff.packed {
+		n.writeOff = writeOff{loss: loss, packed: packed, cursor: []byte{lostKeys}}
 	}
 	return n.writeOff.cursor
 }
@@ -76,11 +78,13 @@ func (u *update) writeOff(from []byte) (next []byte) {
 	if from == nil {
 		return nil
 	}
-	var givenUp []debt
+	var givenUp, packed []debt
 	reviewed := 0
 	if err := u.scanDebts(from, func(d debt) bool {
 		if reviewed++; reviewed > reviewedDebts {
 			next = d.key()
+		} else if u.checkpoint.Packed.Has(d.slot) {
+			packed = append(packed, d)
 		} else if u.givenUp(d) {
 			givenUp = append(givenUp, d)
 		}
@@ -90,6 +94,9 @@ func (u *update) writeOff(from []byte) (next []byte) {
 	}
 	for _, d := range givenUp {
 		u.waive(d)
+	}
+	for _, d := range packed {
+		u.forgive(d)
 	}
 	return next
 }
@@ -114,16 +121,17 @@ func (x *index) reviewWaived(kept wire.Slot) error {
 	})
 }
 
-// dropGivenUpRepairs follows each step of the pass.
-func (n *Node) dropGivenUpRepairs() {
+// dropWrittenOff follows each step of the pass.
+func (n *Node) dropWrittenOff() {
 	r := &n.repairs
-	r.queue = slices.DeleteFunc(r.queue, func(job *repair) bool { return n.index.givenUp(job.debt) })
+	needless := func(job *repair) bool { return n.index.givenUp(job.debt) || n.books.checkpoint.Packed.Has(job.slot) }
+	r.queue = slices.DeleteFunc(r.queue, needless)
 	for _, job := range slices.Clone(r.active) {
-		if n.index.givenUp(job.debt) {
+		if needless(job) {
 			r.end(job)
 		}
 	}
-	maps.DeleteFunc(r.byRoot, func(_ sig.Hash, job *repair) bool { return n.index.givenUp(job.debt) })
+	maps.DeleteFunc(r.byRoot, func(_ sig.Hash, job *repair) bool { return needless(job) })
 }
 
 // listDebts reads one list at a time, since anyone may ask.

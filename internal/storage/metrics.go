@@ -13,7 +13,7 @@ type metrics struct {
 	storedBytes, servedBytes, scrubbedBytes         prometheus.Counter
 	reindexes, scrubPasses, freedSegments           prometheus.Counter
 	syncs, unreadPieces, lostSegments               prometheus.Counter
-	adoptedPages                                    prometheus.Counter
+	adoptedPages, released                          prometheus.Counter
 	refusals                                        *prometheus.CounterVec
 
 	slot, signing, diskFull, diskHung, lost, missed prometheus.Gauge
@@ -50,6 +50,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		unreadPieces: family.Counter("unread_pieces", "Sections' shards that the archive lacked, or returned wrong."),
 		lostSegments: family.Counter("lost_segments", "Segments that a sweep found missing, short or replaced."),
 		adoptedPages: family.Counter("adopted_pages", "Pages in the archive that have taken the place of their batches in the index."),
+		released:     family.Counter("released_batches", "Batches whose shards were let go, since an ordered pack has them."),
 		syncs:        family.Counter("syncs", "Syncs of the shard log, each for a group of records."),
 		refusals:     family.CounterBy("cause", "refusals", "Stores answered without a receipt."),
 

@@ -94,7 +94,7 @@ func (n *Node) asksPeers() bool {
 // seekAccount asks for all that the node needs in order to know the fate of its old receipts.
 func (n *Node) seekAccount() {
 	s := &n.standing
-	waits := s.emptied || s.unsure || !n.cleared()
+	waits := s.emptied || s.unsure || !n.cleared() || !n.knowsSignedPacks()
 	if asks := n.asksPeers(); asks || waits || !n.openBatchesSettled() {
 		n.askGateways()
 		if asks {
@@ -137,7 +137,7 @@ func (n *Node) holdings() *wire.Holdings {
 		n.adopt(d)
 	}
 	h := &wire.Holdings{
-		Vouches: n.vouches(), Complete: k.complete,
+		Vouches: n.vouches(), Complete: n.heldThrough(),
 		Witness: s.placed && (!s.emptied || n.accounted()) && (s.rebuildTo == 0 || s.founding) && !k.broken &&
 			!k.checkpoint.reindexing(),
 		Taken: uint64(k.written), Decided: uint64(k.written), Head: n.follower.Head(),
@@ -219,5 +219,7 @@ func (n *Node) redundancy() (r redundancy, known bool) {
 			}
 		}
 	}
+	group := n.cfg.Network.Group(n.group)
+	r.critical = r.critical || group.Size()-r.lacking < int(n.stripesNeeded())+group.Absent
 	return r, true
 }

@@ -32,23 +32,24 @@ func (n *Node) takesPart() bool {
 
 func (n *Node) readyOnceHeard() bool {
 	return n.takesPart() && n.accounted() && n.rebuilt() && !n.owesMissed() &&
-		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread()
+		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && !n.owesUnread() && n.holdsSignedPacks()
 }
 
 // vouches reports whether the node can read all that its index says, and has any batch that it signed for and that is
 // yet to be ordered.
 func (n *Node) vouches() bool {
 	return n.accounted() && !n.standing.emptied && !n.standing.unsure && !n.damaged() && !n.diskHung() && n.books.doubts == 0 &&
-		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations()
+		n.cleared() && n.openBatchesSettled() && n.archiveHolds() && !n.doubtsLocations() && n.holdsSignedPacks()
 }
 
 func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
-	able := n.readyOnceHeard() && (m.Slot == 0 || (n.vouches() && n.books.complete >= m.Slot))
+	able := n.readyOnceHeard() && (m.Slot == 0 || (n.vouches() && n.heldThrough() >= m.Slot))
 	heard := n.standing.introduced
 	return &wire.Fitness{
 		Request: m.Request, Fit: able && heard, Unheard: able && !heard, Zone: n.cfg.Zone, Knows: n.cfg.Network.Program().Knows,
+		Packed:       n.stripesNeeded() > 0,
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
 		ArchiveUnreadDays: max(n.archiver.UnreadDays(), n.pages.archiver.UnreadDays()),
-		Backfilling:       heard && n.takesPart() && (!n.rebuilt() || n.owesMissed()),
+		Backfilling:       heard && n.takesPart() && (!n.rebuilt() || n.owesMissed() || n.lacksStripes()),
 	}
 }

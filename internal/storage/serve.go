@@ -207,7 +207,16 @@ func (n *Node) finishRead(r *read, err error) {
 	n.startReads()
 }
 
+// reply asks the packs for what the node has no shard of.
 func (n *Node) reply(r *read) {
+	if n.packs != nil && r.bytes < maxAnswerBytes {
+		n.packs.Complete(r.from, r.ask.Sections, r.answers, func() { n.sendAnswers(r) })
+	} else {
+		n.sendAnswers(r)
+	}
+}
+
+func (n *Node) sendAnswers(r *read) {
 	for i := range r.answers {
 		if a := &r.answers[i]; a.Cause == wire.StorageNotFound {
 			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile

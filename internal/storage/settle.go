@@ -8,6 +8,8 @@ import (
 	"harborline.example/harborline/internal/disklog"
 	"harborline.example/harborline/internal/follower"
 	"harborline.example/harborline/internal/kv"
+	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/storage/packing"
 	"harborline.example/harborline/internal/wire"
 )
 
@@ -78,6 +80,11 @@ type round struct {
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
 	seal               disklog.Segment // to be sealed, if it is the open one
+	keptFrom           disklog.Segment // the first that stays though it is packed
+	awaitsPacks        bool
+	packs              []packing.Ordered
+	broken             spans.Set[wire.Slot]
+	striped            wire.Slot
 	flush              bool
 	roomToCompact      uint64
 	load               *debtLoad
@@ -183,7 +190,8 @@ func (n *Node) settle() {
 	k.awaited = false
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+len(r.changes)+r.doubts > 0 ||
-		r.emptied != 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks
+		r.emptied != 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks ||
+		len(r.packs)+len(r.broken) > 0 || r.striped != k.checkpoint.Striped
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
@@ -245,11 +253,12 @@ func (n *Node) plan() *round {
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
 		headMark:     n.follower.Mark(),
 		writeOffFrom: n.nextWriteOff(), roomToCompact: n.roomToCompact(),
-		changes: k.changes, life: n.cfg.Network.Params.BatchLife,
+		changes: k.changes, life: n.cfg.Network.Params.BatchLife, keptFrom: n.keptFrom(), awaitsPacks: n.awaitsPacks(),
 	}
 	if k.checkpoint.scanning() || k.awaitsLeap {
 		r.head, r.headMark = 0, follower.Mark{}
 	}
+	n.planPacks(r)
 	for _, c := range r.changes {
 		for _, d := range c.ordered {
 			n.adopt(d)
@@ -306,7 +315,7 @@ func (n *Node) run(r *round) (err error) {
 		if err := x.flush(); err != nil {
 			return err
 		}
-		if r.wasteful, err = x.wasteful(n.log, r.oldReceiptsExpired, r.roomToCompact); err != nil {
+		if r.wasteful, err = x.wasteful(n.log, r); err != nil {
 			return err
 		}
 		if n.cfg.Archiving.Archive != nil {
@@ -319,7 +328,7 @@ func (n *Node) run(r *round) (err error) {
 		}
 	}
 	if r.freed {
-		r.dropErr = n.log.Drop(r.emptied) // if it stays, it is found wasteful again
+		r.dropErr = n.release(r.emptied) // if it stays, it is found wasteful again
 	}
 	x.keepGapFile(n.cfg)
 	r.complete, err = x.complete()
@@ -327,6 +336,9 @@ func (n *Node) run(r *round) (err error) {
 }
 
 func (r *round) enter(u *update) error {
+	u.enterPacks(r.packs)
+	u.unpack(r.broken)
+	u.checkpoint.Striped = r.striped
 	r.writeOffNext = u.writeOff(r.writeOffFrom)
 	for _, d := range r.debts {
 		u.order(d)
@@ -402,7 +414,7 @@ func (n *Node) conclude(r *round) {
 	n.noteDamaged(r.damaged)
 	if r.writeOffFrom != nil {
 		n.writeOff.cursor = r.writeOffNext
-		n.dropGivenUpRepairs()
+		n.dropWrittenOff()
 	}
 	n.queueRepairs(r.load, moreLost)
 	n.judge()
@@ -412,6 +424,7 @@ func (n *Node) conclude(r *round) {
 		n.settle()
 	}
 	n.backfillOn()
+	n.releaseOn()
 }
 
 func (n *Node) noteDamaged(batches int) {

@@ -22,6 +22,8 @@
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
 // Settled segments may move to an archive. Their positions hold there too, and their entries follow them (pages.go).
+//
+// A node that makes packs (package packing) keeps a stripe of each in place of its shards: see held.go, packed.go and release.go.
 package storage
 
 import (
@@ -35,13 +37,14 @@ import (
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/retrieval"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/storage/packing"
 	"harborline.example/harborline/internal/timing"
 	"harborline.example/harborline/internal/wire"
 )
 
 const (
 	// Chores are done at a tick. It waits up to tickSlack for a turn that comes anyway, so it wakes no busy node.
-	tickEvery      = 250 * time.Millisecond
+	tickEvery      = packing.TickEvery
 	tickSlack      = 25 * time.Millisecond
 	ticksPerSecond = int(time.Second / tickEvery)
 	// zeroAhead speeds up the syncs of groups up to 64 KB, which is a third of a slot at the peak.
@@ -60,6 +63,7 @@ type Node struct {
 	index    *index
 	follower *follower.Follower
 	fetcher  *retrieval.Fetcher
+	packs    *packing.Core // or nil
 	metrics  *metrics
 	pairs    *sig.Pairs
 
@@ -152,6 +156,9 @@ func (n *Node) begin() error {
 		Topic: wire.Overview, After: max(n.books.checkpoint.Head, n.seatAdded()), Mark: n.books.checkpoint.mark(),
 		Deliver: n.deliver, Remedy: remedy,
 	})
+	if err := n.startPacking(); err != nil {
+		return err
+	}
 	n.pace()
 	n.judge()
 	n.openPages()
@@ -226,6 +233,9 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.OpenBatches:
 		n.hearGateway(from, m)
 	}
+	if n.packs != nil {
+		n.packs.Receive(from, m)
+	}
 }
 
 // EndTurn implements node.Core.
@@ -241,7 +251,9 @@ func (n *Node) EndTurn() time.Time {
 	gatherUntil := n.gathering.endTurn(now, n.follower.Beat())
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
-	n.reviewHorizon()
+	if n.reviewHorizon(); n.packs != nil {
+		n.packs.EndTurn()
+	}
 	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))
 }
 
@@ -288,6 +300,8 @@ func (n *Node) tick() {
 	n.sweepOn()
 	n.reviewArchiveNeed()
 	n.salvageStep()
-	n.compact()
+	if n.compact(); n.packs != nil {
+		n.packs.Tick()
+	}
 	n.observe()
 }

@@ -35,7 +35,7 @@ func (t turns) sorted(segments []disklog.Segment) ([]disklog.Segment, turns) {
 // InTurn implements disklog.Rewriter. A segment is also due, whatever is to be kept, if a later one has left already.
 func (n *Node) InTurn(segments []disklog.Segment, due int, urgent bool) (going []disklog.Segment) {
 	u, passed, open := &n.upkeep, n.books.checkpoint.Passed, segments[len(segments)-1]
-	if u.turns == nil && !urgent {
+	if (u.turns == nil && !urgent) || n.awaitsPacks() {
 		return nil
 	}
 	order, slotOf := u.turns.sorted(segments)

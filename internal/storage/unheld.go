@@ -10,8 +10,9 @@ import (
 // listUnheld tells a recovery which batches of a block it could not keep. Like listDebts, it reads one list at a time.
 func (n *Node) listUnheld(ask *wire.AskUnheld, answer func(wire.Message)) {
 	p := &n.books.checkpoint
-	mayBePaged := p.Paged.Overlaps(slots{After: max(ask.Slot, 1) - 1, Until: ask.Slot + n.cfg.Network.Params.BatchLife})
-	if n.listingDebts || n.books.broken || n.damaged() || p.scanning() || len(p.Unscanned) > 0 || mayBePaged {
+	mayOrder := slots{After: max(ask.Slot, 1) - 1, Until: ask.Slot + n.cfg.Network.Params.BatchLife}
+	if n.listingDebts || n.books.broken || n.damaged() || p.scanning() || len(p.Unscanned) > 0 || p.Paged.Overlaps(mayOrder) ||
+		p.Packed.Overlaps(mayOrder) {
 		answer(nil)
 		return
 	}

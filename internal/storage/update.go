@@ -88,7 +88,10 @@ func (u *update) has(d debt) bool {
 // owe reports whether the debt is new. A lost debt takes the place of a missed one.
 func (u *update) owe(d debt) bool {
 	lost, missed := debt{slot: d.slot, root: d.root, lost: true}, debt{slot: d.slot, root: d.root}
-	if u.has(lost) || u.has(d) {
+	if u.checkpoint.Packed.Has(d.slot) {
+		u.forgive(d)
+		return false
+	} else if u.has(lost) || u.has(d) {
 		return false
 	} else if u.givenUp(d) {
 		u.waive(d)
@@ -117,7 +120,7 @@ func (u *update) hold(root sig.Hash, l location) {
 	u.place(root, l)
 	usage := u.usage(l.At)
 	usage.Live, usage.Oldest = usage.Live+uint64(l.bytes()), min(cmp.Or(usage.Oldest, l.Slot), l.Slot)
-	u.checkpoint.End = max(u.checkpoint.End, l.At+1)
+	usage.Newest, u.checkpoint.End = max(usage.Newest, l.Slot), max(u.checkpoint.End, l.At+1)
 	u.payAny(l.Slot, root)
 }
 

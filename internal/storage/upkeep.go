@@ -22,8 +22,8 @@ const (
 )
 
 // upkeep reads the settled part of the log on the disk in the background. Scrubbing checks each record, and its index
-// entry. Compacting copies what is held in a segment to the log's end, and deletes the segment once the index is
-// durable.
+// entry. Compacting copies what is held in a segment and not packed to the log's end, and deletes the segment once the index is
+// durable (release.go).
 type upkeep struct {
 	busy    bool
 	settled disklog.Segment // no start reads the segments before this
@@ -42,7 +42,7 @@ type upkeep struct {
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
 // does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
-func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64) (disklog.Segment, error) {
+func (x *index) wasteful(log *disklog.Log, r *round) (disklog.Segment, error) {
 	if x.checkpoint.reindexing() || x.openGaps().Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
 		return 0, nil
 	}
@@ -64,13 +64,16 @@ func (x *index) wasteful(log *disklog.Log, oldReceiptsExpired bool, room uint64)
 		forget.checkpoint.Archived = max(forget.checkpoint.Archived, onDisk[0]-1)
 	}
 	err = errors.Join(err, forget.commit())
+	releasable := x.checkpoint.releasable()
 	for _, segment := range onDisk {
 		if x.checkpoint.Gaps.Overlaps(x.undecided[segment]) {
 			continue
 		}
 		u := usages[segment]
-		due := u.Live <= room && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
-		if due && segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, oldReceiptsExpired) && u.worthCompacting(log, segment) {
+		packed := segment < min(settled, r.keptFrom) && u.allReleasable(releasable)
+		waits := r.awaitsPacks && !u.Damaged && u.Dead < u.Live // its copies would soon go anyway
+		due := !waits && u.Live <= r.roomToCompact && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
+		if segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, r.oldReceiptsExpired) && (packed || (due && u.worthCompacting(log, segment))) {
 			return segment, err
 		}
 	}
@@ -94,7 +97,7 @@ func (n *Node) flushed(r *round) {
 	}
 	// Compacting copies only what is settled. It reads only the disk, and would take an archived segment for an empty one.
 	if u.compactAt == 0 && u.emptied == 0 && r.wasteful < u.settled && !n.archiver.Moving(r.wasteful) &&
-		slices.Contains(n.log.Segments(), r.wasteful) {
+		slices.Contains(n.log.Segments(), r.wasteful) && !n.mustUnpack() {
 		u.compactAt = r.wasteful.Start()
 	}
 }
@@ -149,13 +152,18 @@ func (n *Node) compact() {
 	var copies []*batch
 	var records [][]byte
 	var unclaimed []slots // for each such record, those that could order it
-	life := windowLives * n.cfg.Network.Params.BatchLife
+	var released []archived
+	life, releasable := windowLives*n.cfg.Network.Params.BatchLife, n.books.checkpoint.releasable()
 	n.takeStep(s, func(e disklog.Entry, old label) error {
 		held, err := n.index.locate(old.Root)
 		if last := max(old.LastSlot, old.Slot); held.At == e.At && held.Slot == 0 {
 			unclaimed = append(unclaimed, slots{After: last - min(last, life+1), Until: last})
 		}
-		if held.At != e.At || held.Slot == 0 {
+		goes := held.At == e.At && releasable.Has(held.Slot)
+		if goes {
+			released = append(released, archived{root: old.Root, at: e.At})
+		}
+		if held.At != e.At || held.Slot == 0 || goes {
 			s.budget += len(e.Data)
 			return err
 		}
@@ -175,10 +183,12 @@ func (n *Node) compact() {
 		for i, b := range copies {
 			n.keep(b, records[i], func() {})
 		}
+		n.forgetReleased(released)
 		u.busy = true
 		n.writer.Barrier(func() {
 			if u.busy, u.compactAt = false, s.at; s.at >= s.end {
 				u.compactAt, u.emptied = 0, segment
+				n.releaseOn()
 			}
 		})
 	})

@@ -3,6 +3,7 @@ package wire
 import (
 	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/spans"
 )
 
 // AskPacked asks a sequencer how far the sender's storage group is packed.
@@ -21,6 +22,8 @@ const MaxPackOffers = 64
 type PackOffers struct {
 	Signs  bool // the sender builds, vouches and gives receipts
 	Offers []PackOffer
+	// Lacks has the slots of ordered packs whose stripes the sender has lost, or no longer relies on.
+	Lacks spans.Set[Slot]
 }
 
 // PackOffer is what the sender knows of one pack.
@@ -68,6 +71,7 @@ func (p *Packed) Code(c *codec.Coder) {
 func (o *PackOffers) Code(c *codec.Coder) {
 	c.Bool(&o.Signs)
 	codec.List(c, &o.Offers, MaxPackOffers)
+	o.Lacks.Code(c)
 }
 
 // Code implements codec.Value.

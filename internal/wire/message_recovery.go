@@ -59,6 +59,10 @@ type LogState struct {
 	// A storage node holds its shard of every batch up to Complete, and lacks Owed of the later ones.
 	Complete Slot
 	Owed     uint64
+	// A pack stands for the shards of its slots. Stripes is the most that any of the group's packs needs, or zero if it has none.
+	// The node holds its stripe of each up to Striped.
+	Stripes uint8
+	Striped Slot
 
 	// Seats has the same of each chain that a shared executor runs.
 	Seats []SeatLogState
@@ -142,6 +146,8 @@ func (s *LogState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Time)
 	codec.Uint(c, &s.Complete)
 	codec.Uint(c, &s.Owed)
+	codec.Uint(c, &s.Stripes)
+	codec.Uint(c, &s.Striped)
 	codec.Each(c, &s.Seats, MaxSharedSeats, func(c *codec.Coder, seat *SeatLogState) {
 		codec.Uint(c, &seat.Chain)
 		codec.Uint(c, &seat.Slot)

@@ -160,6 +160,8 @@ type Fitness struct {
 	ArchiveUnreadDays uint32
 	// Backfilling says that the node takes part in new work, and is unfit only for its gap.
 	Backfilling bool
+	// Packed says that a storage node's group has an ordered pack, which takes more members to rebuild than a batch.
+	Packed bool
 	// Migration is that of an executor which keeps up. It is not fit until the migration has ended.
 	Migration Migration
 	// Zone is that of the node's settings, if they name one.
@@ -194,6 +196,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.ArchiveCrowded)
 	codec.Uint(c, &f.ArchiveUnreadDays)
 	c.Bool(&f.Backfilling)
+	c.Bool(&f.Packed)
 	f.Migration.Code(c)
 	c.String(&f.Zone, MaxNameBytes)
 	codec.Uint(c, &f.Knows)

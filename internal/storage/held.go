@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/storage/packing"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file says what the node holds of each slot. Until the log has ordered a pack of a slot, the node must have its shards of that
+// slot's batches, which the index knows. From then on it must have its stripe, which the packing core knows, and no shard.
+
+// startPacking does so if the node is to make packs, or knows of any.
+func (n *Node) startPacking() (err error) {
+	p := &n.index.checkpoint
+	if !n.cfg.Archiving.Packing.On && p.PackedTo == 0 {
+		return nil
+	}
+	ordered, err := n.index.orderedPacks()
+	if err != nil && !indexDamaged(err) { // a damaged index is replaced, and the log names them again
+		return err
+	} else if err != nil {
+		n.warnOfIndex(err)
+		n.books.broken, ordered = true, nil
+	}
+	n.packs, err = packing.Start(n.cfg, (*packingHost)(n), n.fetcher, ordered, p.Striped)
+	return err
+}
+
+// packingHost implements packing.Host.
+type packingHost Node
+
+func (h *packingHost) Slots() (head, newest wire.Slot) { return h.follower.Head(), (*Node)(h).newest() }
+
+func (h *packingHost) Signs() bool {
+	n := (*Node)(h)
+	return n.standing.placed && n.standing.signing && n.standing.introduced && !n.diskFull() && !n.follower.Doubted()
+}
+
+func (h *packingHost) Unpacked() spans.Set[wire.Slot] {
+	p := &h.books.checkpoint
+	return spans.Set[wire.Slot]{}.With(slots{Until: p.PackedTo}).Without(p.Packed...)
+}
+
+// Spare leaves the disk's reserve twice, so that drafts never have live batches refused.
+func (h *packingHost) Spare() uint64 { return h.room.Free() - min(h.room.Free(), 2*reserveBytes) }
+
+func (h *packingHost) ClaimArchive(done func(bool, error)) { h.archiver.Claim(done) }
+
+// heldThrough is the slot up to which the node holds all that it should, whether or not any certificate counts on it.
+func (n *Node) heldThrough() wire.Slot {
+	if n.packs == nil {
+		return n.books.complete
+	}
+	return min(n.books.complete, n.packs.HeldThrough(), n.packs.KnownThrough())
+}
+
+// knowsSignedPacks reports whether the node knows of each pack that has a receipt from before its start, or ever will.
+func (n *Node) knowsSignedPacks() bool {
+	if n.packs == nil || n.neverSigned() {
+		return true
+	}
+	p := n.cfg.Network.Params
+	sooner := wire.GrantedLife(p) - packing.ReceiptLife(p) // than a receipt for a batch
+	return n.standing.placed && n.packs.KnownThrough()+sooner >= n.oldHorizon()
+}
+
+// holdsSignedPacks reports whether the node has each stripe that a certificate counts on.
+func (n *Node) holdsSignedPacks() bool {
+	return n.packs == nil || (n.knowsSignedPacks() && n.packs.KnownThrough() >= n.standing.target && !n.lacksStripes())
+}
+
+// lacksStripes reports whether a stripe that a certificate counts on is lost, or yet to be checked, and the node does not owe
+// the shards in its place.
+func (n *Node) lacksStripes() bool {
+	return n.packs != nil && (!n.packs.HoldsSigned() || n.mustUnpack())
+}
+
+// stripesNeeded is how many members must hold a pack for it to be read, or zero if the group has none.
+func (n *Node) stripesNeeded() uint8 {
+	if n.packs == nil {
+		return 0
+	}
+	return n.packs.Needed()
+}

@@ -1,0 +1,185 @@
+package packing
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// A pack ends before its range does once it has largeBytes. Its last slot and its open frames cannot take it past mostBytes.
+	largeBytes, mostBytes = 2 << 30, 8 << 30
+	// A build fetches aheadBytes of sections before it has taken them in, and counts each for itemBytes more. It asks for blocksBytes at once.
+	aheadBytes, itemBytes, blocksBytes = 16 << 20, 1 << 10, 512 << 10
+)
+
+// build makes the draft of one range. It leaves out the sections of batches that the admins have given up, so nodes keep their shards of those.
+type build struct {
+	of       *open
+	turn     uint32
+	group    uint8
+	lastLoss wire.Slot
+	draft    *draft
+	builder  *pack.Builder
+
+	next     wire.Slot // to ask for
+	ask      *blockAsk
+	queue    []*item // in the pack's order
+	launched int     // of those
+	ahead    int     // bytes
+	working  bool
+}
+
+// item is a block, or else one of its sections.
+type item struct {
+	block   *wire.FinalBlock
+	batch   retrieval.Batch
+	ref     wire.SectionRef
+	want    *retrieval.Want // nil unless it is being fetched
+	content pack.Content
+}
+
+func (it *item) cost() int { return int(it.ref.Length) + itemBytes }
+
+// startBuild works on the earliest range whose turn is this node's. It gives up a later one for that, which may be stuck.
+func (c *Core) startBuild() {
+	due := slices.IndexFunc(c.turns.ranges, func(r *open) bool {
+		return !r.built && c.builderOf(r.first, r.turn) == c.position && r.offerOf(r.turn) == nil
+	})
+	coding, possible := c.coding()
+	if possible = possible && due >= 0 && c.signs(); c.building != nil {
+		b := c.building
+		at := slices.Index(c.turns.ranges, b.of)
+		if b.working || (at >= 0 && (!possible || at < due) && b.lastLoss == c.cfg.Network.LastLoss()) {
+			return
+		}
+		b.of.built = false
+		c.endBuild(b)
+		c.discard(b.draft)
+	}
+	if !possible {
+		return
+	}
+	r := c.turns.ranges[due]
+	b := &build{of: r, turn: r.turn, group: c.group, lastLoss: c.cfg.Network.LastLoss(), draft: c.newDraft(0, int(coding.Shards)), next: r.first}
+	var err error
+	r.built = true
+	if b.builder, err = pack.NewBuilder(coding, b.draft.add); err != nil {
+		c.failed("build", r.first, err)
+		return
+	}
+	c.building = b
+	c.stepBuild(b)
+}
+
+func (c *Core) endBuild(b *build) {
+	for _, it := range b.queue {
+		if it.want != nil {
+			it.want.Cancel()
+		}
+	}
+	if b.ask != nil {
+		b.ask.done = nil
+	}
+	c.building, c.turns.due = nil, true
+}
+
+func (c *Core) stepBuild(b *build) {
+	for ; b.launched < len(b.queue) && b.ahead < aheadBytes; b.launched++ {
+		it := b.queue[b.launched]
+		if b.ahead += it.cost(); it.block == nil && c.cfg.Network.GivenUp(it.batch.Slot, b.group, it.batch.Root) == 0 {
+			it.want = c.fetcher.FetchProven(it.batch, it.ref, func(data []byte, proof []wire.IndexedShard) {
+				if it.want, it.content.Data = nil, data; data == nil {
+					it.content.Invalid = proof
+				}
+				c.stepBuild(b)
+			})
+		}
+	}
+	end := c.rangeEnd(b.of.first)
+	if b.ask == nil && b.launched == len(b.queue) && b.next <= end {
+		b.ask = c.getBlocks(b.next, blocksBytes, func(blocks []wire.FinalBlock) {
+			for i := 0; i < len(blocks) && b.next <= end; i++ {
+				b.enqueue(&blocks[i])
+			}
+			b.ask = nil
+			c.stepBuild(b)
+		})
+	}
+	if !b.working && b.launched > 0 && b.queue[0].want == nil {
+		b.working = true
+		c.cfg.After(0, func() { c.takeIn(b, end) }) // with all the sections that arrive in this event
+	}
+}
+
+func (b *build) enqueue(block *wire.FinalBlock) {
+	b.queue, b.next = append(b.queue, &item{block: block}), b.next+1
+	for i := range block.Block.Body.Batches {
+		if h := &block.Block.Body.Batches[i].Header; h.Coding.Group == b.group {
+			batch := retrieval.Batch{Slot: block.Block.Header.Slot, Root: h.Root(), Coding: h.Coding}
+			for _, ref := range h.Sections {
+				b.queue = append(b.queue, &item{batch: batch, ref: ref})
+			}
+		}
+	}
+}
+
+// takeIn adds the items that are ready, and offers the pack if that ends it.
+func (c *Core) takeIn(b *build, end wire.Slot) {
+	count := slices.IndexFunc(b.queue[:b.launched], func(it *item) bool { return it.want != nil })
+	if count < 0 {
+		count = b.launched
+	}
+	ready, spare := slices.Clone(b.queue[:count]), c.host.Spare()
+	var err error
+	c.cfg.LongWork(func() {
+		if err = errNoRoom; spare > 2*aheadBytes {
+			err = b.draft.write(func() error { return b.add(ready, end) })
+		}
+	}, func() {
+		for _, it := range ready {
+			b.ahead -= it.cost()
+		}
+		clear(b.queue[:count])
+		b.queue, b.launched, b.working, c.turns.due = b.queue[count:], b.launched-count, false, true
+		if err == nil && b.draft.trees == nil {
+			c.stepBuild(b)
+			return
+		}
+		if c.endBuild(b); err != nil {
+			c.failed("build", b.of.first, err)
+		}
+		if err != nil || b.of.offerOf(b.turn) != nil {
+			c.discard(b.draft)
+			return
+		}
+		o := newOffer(b.draft.pack, b.turn)
+		b.of.add(o)
+		c.serve(o, b.draft)
+		c.metrics.built.Inc()
+	})
+}
+
+// add belongs in a Work.
+func (b *build) add(items []*item, end wire.Slot) (err error) {
+	for _, it := range items {
+		if it.block != nil {
+			err = b.builder.AddBlock(it.block)
+		} else {
+			err = b.builder.AddSection(it.content)
+		}
+		if err != nil {
+			return err
+		}
+		if last, bytes := b.builder.Progress(); len(b.builder.Wanted()) == 0 && (last == end || bytes >= largeBytes) {
+			built, err := b.builder.Finish()
+			if err == nil {
+				b.draft.finish(built)
+			}
+			return err
+		}
+	}
+	return nil
+}

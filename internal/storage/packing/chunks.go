@@ -1,0 +1,239 @@
+package packing
+
+import (
+	"slices"
+	"time"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/wire"
+)
+
+const (
+	// After slowChunk others are asked too, and after lostChunk the answer no longer counts.
+	slowChunk, lostChunk = 500 * time.Millisecond, 10 * time.Second
+	// A member that has failed or been slow is asked last for suspectTicks.
+	suspectTicks = 10 * ticksPerSecond
+	// maxServing chunks are read for one member at once. It is refused further ones.
+	maxServing = 512
+	// keptProvers spare most reads the tree.
+	keptProvers = 64
+)
+
+type chunks struct {
+	next         uint64
+	asks         map[uint64]*chunkAsk
+	suspectUntil [wire.MaxMembers]int
+	serving      [wire.MaxMembers]int
+	provers      map[wire.Pack]*pack.Prover
+}
+
+type chunkAsk struct {
+	pack  *wire.Pack
+	at    pack.Address
+	from  uint8
+	timer node.Timer
+	done  func(*pack.Chunk)
+}
+
+func newChunks(cfg node.Config) chunks {
+	return chunks{next: cfg.Rand().Uint64() >> 32, asks: map[uint64]*chunkAsk{}, provers: map[wire.Pack]*pack.Prover{}}
+}
+
+func (k *chunks) forget(p *wire.Pack) { delete(k.provers, *p) }
+
+// getChunk asks one member, which may be this node. done runs as a later event, with a true chunk or with nil. slow, unless it is
+// nil, may run once before that.
+func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), done func(*pack.Chunk)) {
+	if from == c.position {
+		c.readChunk(p, at, done)
+		return
+	}
+	k, a := &c.chunks, &chunkAsk{pack: p, at: at, from: from, done: done}
+	k.next++
+	id, member := k.next, c.members().Nodes[from]
+	k.asks[id] = a
+	a.timer = c.cfg.After(slowChunk+c.cfg.RoundTrip(member), func() {
+		a.timer = c.cfg.After(lostChunk, func() {
+			delete(k.asks, id)
+			done(nil)
+		})
+		if slow != nil {
+			slow()
+		}
+	})
+	c.cfg.Send(&wire.AskChunk{Request: id, Pack: *p, Stripe: at.Stripe, Row: uint32(at.Row)}, member)
+}
+
+func (c *Core) hearChunk(from uint8, m *wire.FoundChunk) {
+	a := c.chunks.asks[m.Request]
+	if a == nil || a.from != from {
+		return
+	}
+	delete(c.chunks.asks, m.Request)
+	a.timer.Cancel()
+	chunk := &m.Chunk
+	c.cfg.Work(func() {
+		if pack.CheckChunk(a.pack, a.at, *chunk) != nil {
+			chunk = nil
+		}
+	}, func() { a.done(chunk) })
+}
+
+func (c *Core) serveChunk(to uint8, m *wire.AskChunk) {
+	k, at := &c.chunks, pack.Address{Stripe: m.Stripe, Row: int(m.Row)}
+	answer := func(chunk *pack.Chunk) {
+		found := &wire.FoundChunk{Request: m.Request}
+		if k.serving[to]--; chunk != nil {
+			found.Chunk = *chunk
+		}
+		c.cfg.Send(found, c.members().Nodes[to])
+	}
+	if k.serving[to]++; k.serving[to] > maxServing || m.Pack.Check() != nil || at.Stripe >= m.Pack.Coding.Shards || at.Row >= pack.Rows(&m.Pack) {
+		answer(nil)
+	} else {
+		c.readChunk(&m.Pack, at, answer)
+	}
+}
+
+// readChunk is getChunk from this node's draft or shelf.
+func (c *Core) readChunk(p *wire.Pack, at pack.Address, done func(*pack.Chunk)) {
+	k := &c.chunks
+	d, prover := c.draftOf(p), k.provers[*p]
+	if d == nil && at.Stripe != c.position {
+		c.cfg.After(0, func() { done(nil) })
+		return
+	}
+	var chunks []pack.Chunk
+	var err error
+	c.cfg.Work(func() {
+		if d != nil {
+			err = d.read(func(source pack.Source) error {
+				chunk, err := source(at)
+				if chunks = append(chunks, chunk); err != nil {
+					return err
+				}
+				return pack.CheckChunk(p, at, chunk)
+			})
+			return
+		}
+		if prover == nil {
+			prover, err = c.shelf.prover(p)
+		}
+		if err == nil {
+			chunks, err = c.shelf.chunks(p, prover, at.Row, 1)
+		}
+	}, func() {
+		switch {
+		case err != nil && d != nil:
+			c.discard(d)
+		case err != nil:
+			c.suspect(p, at.Row)
+		case d == nil:
+			if len(k.provers) == keptProvers {
+				clear(k.provers)
+			}
+			k.provers[*p] = prover
+		}
+		if err != nil {
+			done(nil)
+		} else {
+			done(&chunks[0])
+		}
+	})
+}
+
+// gathering gets some data chunks of one row from their holders, or else any chunks that rebuild them.
+type gathering struct {
+	pack    *wire.Pack
+	row     int
+	wanted  []uint8
+	untried []uint8  // in the order in which to ask them
+	got     [][]byte // by stripe
+	have    int
+	relied  int  // answers that are neither in nor slow
+	open    int  // answers that are not in
+	widened bool // a wanted chunk may not come
+	done    func([]pack.Chunk)
+}
+
+// gather runs done as a later event, with the wanted chunks' data in their order, or with nil.
+func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Chunk)) {
+	g := &gathering{pack: p, row: row, wanted: wanted, got: make([][]byte, p.Coding.Shards), done: done}
+	isSuspect := func(member uint8) bool { return c.ticks < c.chunks.suspectUntil[member] || c.isSilent(member) }
+	rank := func(stripe uint8) int {
+		if isSuspect(stripe) {
+			return 2
+		} else if slices.Contains(wanted, stripe) {
+			return 0
+		}
+		return 1
+	}
+	for i := range min(int(p.Coding.Shards), c.members().Size()) { // from its own on, which spreads the load
+		g.untried = append(g.untried, uint8((int(c.position)+i)%min(int(p.Coding.Shards), c.members().Size())))
+	}
+	slices.SortStableFunc(g.untried, func(a, b uint8) int { return rank(a) - rank(b) })
+	g.widened = slices.ContainsFunc(wanted, isSuspect)
+	c.stepGathering(g)
+}
+
+func (c *Core) stepGathering(g *gathering) {
+	needed := int(g.pack.Coding.Needed)
+	if g.done == nil {
+		return
+	} else if g.have >= needed || !slices.ContainsFunc(g.wanted, func(stripe uint8) bool { return g.got[stripe] == nil }) {
+		c.endGathering(g)
+		return
+	} else if !g.widened {
+		needed = len(g.wanted)
+	}
+	for len(g.untried) > 0 && g.have+g.relied < needed {
+		stripe, relied := g.untried[0], 1
+		g.untried, g.relied, g.open = g.untried[1:], g.relied+1, g.open+1
+		heard := func(served bool) {
+			if g.relied, relied = g.relied-relied, 0; !served {
+				g.widened, c.chunks.suspectUntil[stripe] = true, c.ticks+suspectTicks
+			}
+			c.stepGathering(g)
+		}
+		c.getChunk(g.pack, pack.Address{Stripe: stripe, Row: g.row}, stripe, func() { heard(false) }, func(chunk *pack.Chunk) {
+			if g.open--; chunk != nil && g.done != nil {
+				g.got[stripe], g.have = chunk.Data, g.have+1
+			}
+			heard(chunk != nil)
+		})
+	}
+	if done := g.done; len(g.untried) == 0 && g.have+g.open < int(g.pack.Coding.Needed) && (g.widened || g.open == 0) && !g.mayGetWanted() {
+		g.done = nil
+		c.cfg.After(0, func() { done(nil) })
+	}
+}
+
+// mayGetWanted reports whether the open answers could be just those that are still wanted.
+func (g *gathering) mayGetWanted() bool {
+	missing := 0
+	for _, stripe := range g.wanted {
+		if g.got[stripe] == nil {
+			missing++
+		}
+	}
+	return missing <= g.open
+}
+
+func (c *Core) endGathering(g *gathering) {
+	done := g.done
+	g.done = nil
+	var err error
+	end := func() {
+		var chunks []pack.Chunk
+		for i := 0; i < len(g.wanted) && err == nil; i++ {
+			chunks = append(chunks, pack.Chunk{Data: g.got[g.wanted[i]]})
+		}
+		done(chunks)
+	}
+	if slices.ContainsFunc(g.wanted, func(stripe uint8) bool { return g.got[stripe] == nil }) {
+		c.cfg.Work(func() { err = pack.RebuildData(g.pack.Coding, g.got) }, end)
+	} else {
+		end()
+	}
+}

@@ -1,0 +1,131 @@
+package packing
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/wire"
+)
+
+// lingerTicks is how long a draft outlasts its offer, for a member that is still copying its stripe.
+const lingerTicks = 4 * ticksPerSecond
+
+var errNoRoom = errors.New("the disk has no room for a draft")
+
+// draft is a file with the chunks of some stripes, row by row. Nothing depends on it: it is not synced, and a start deletes it.
+type draft struct {
+	fs    vfs.FS
+	path  string
+	first uint8 // stripe
+	width int   // the number of stripes
+	file  vfs.File
+	size  int64
+
+	// These are set once it has every chunk.
+	pack    wire.Pack
+	trees   []pack.Tree
+	provers []pack.Prover
+	usedAt  int // the tick in which an offer last had it
+}
+
+type drafts struct {
+	made   int
+	served []*draft // each has every stripe
+}
+
+func (c *Core) draftsDir() string { return c.cfg.FS.PathJoin(c.cfg.Dir, node.DraftsDir) }
+
+func (c *Core) clearDrafts() error { return c.cfg.FS.RemoveAll(c.draftsDir()) }
+
+func (c *Core) newDraft(first uint8, width int) *draft {
+	c.drafts.made++
+	return &draft{fs: c.cfg.FS, path: c.cfg.FS.PathJoin(c.draftsDir(), fmt.Sprint(c.drafts.made)), first: first, width: width}
+}
+
+// serve has an offer's draft answer for every stripe.
+func (c *Core) serve(o *offer, d *draft) {
+	o.draft, d.usedAt, c.drafts.served = d, c.ticks, append(c.drafts.served, d)
+	o.drafters.Add(c.position)
+}
+
+// draftOf returns one with every stripe of a pack, or nil.
+func (c *Core) draftOf(p *wire.Pack) *draft {
+	if at := slices.IndexFunc(c.drafts.served, func(d *draft) bool { return d.pack == *p }); at >= 0 {
+		return c.drafts.served[at]
+	}
+	return nil
+}
+
+func (c *Core) dropDrafts() {
+	for o := range c.offers() {
+		if o.draft != nil {
+			o.draft.usedAt = c.ticks
+		}
+	}
+	for _, d := range slices.Clone(c.drafts.served) {
+		if c.ticks-d.usedAt > lingerTicks {
+			c.discard(d)
+		}
+	}
+}
+
+func (c *Core) discard(d *draft) {
+	c.drafts.served = slices.DeleteFunc(c.drafts.served, func(other *draft) bool { return other == d })
+	for o := range c.offers() {
+		if o.draft == d {
+			o.draft = nil
+			o.drafters.Remove(c.position)
+		}
+	}
+	c.cfg.Work(func() { _ = d.fs.Remove(d.path) }, func() {}) // the next start deletes one that stays
+}
+
+// The methods of a draft belong in a Work.
+
+// write lets fill call add.
+func (d *draft) write(fill func() error) (err error) {
+	if err = d.fs.MkdirAll(d.fs.PathDir(d.path), 0o700); err != nil {
+		return err
+	}
+	if d.file, err = d.fs.OpenReadWrite(d.path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	return errors.Join(fill(), d.file.Close())
+}
+
+// add is a pack.Sink, which passes over the chunks of other stripes.
+func (d *draft) add(at pack.Address, data []byte) error {
+	if at.Stripe < d.first || int(at.Stripe-d.first) >= d.width {
+		return nil
+	}
+	_, err := d.file.WriteAt(data, d.size)
+	d.size += int64(len(data))
+	return err
+}
+
+func (d *draft) finish(built *pack.Built) {
+	d.pack, d.trees = built.Pack, built.Trees[d.first:][:d.width]
+	for i := range d.trees {
+		d.provers = append(d.provers, d.trees[i].Prover())
+	}
+}
+
+// read lets use fetch the chunks of a finished draft.
+func (d *draft) read(use func(pack.Source) error) error {
+	file, err := d.fs.Open(d.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(func(at pack.Address) (pack.Chunk, error) {
+		data, column := make([]byte, pack.ChunkLength(&d.pack, at.Row)), int(at.Stripe-d.first)
+		_, err := io.ReadFull(io.NewSectionReader(file, int64(at.Row*d.width)*pack.ChunkBytes+int64(column*len(data)), int64(len(data))), data)
+		return d.provers[column].Chunk(at.Row, data), err
+	})
+}

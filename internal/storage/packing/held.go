@@ -1,0 +1,218 @@
+package packing
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/wire"
+)
+
+// One check serves a new disk, a successor that adopts a bucket, and the routine: it reads a stripe's tree and one of its chunks.
+// The routine makes 500 a day. If a hundredth of the chunks is lost, that shows within a day 99 times in 100. Any loss has every stripe
+// checked. A lone rotten chunk may stay unfound, and costs only its own row one fault of the margin.
+
+const (
+	sampleTicks = 24 * 60 * 60 * ticksPerSecond / 500
+	// startSamples are checked after each start, beside the oldest and the newest stripe.
+	startSamples = 8
+	checksAtOnce = 8
+)
+
+// holdings says of each ordered pack whether the node holds its stripe. The sets have the packs' slots.
+type holdings struct {
+	unheld spans.Set[wire.Slot]
+	// Each pack of unheld is in one of these two, unless it is being checked.
+	unchecked, lacking spans.Set[wire.Slot]
+	// lost are those of lacking whose files are surely missing or wrong.
+	lost spans.Set[wire.Slot]
+	// broken is as in broken.go, and recount says that it may be out of date.
+	broken  spans.Set[wire.Slot]
+	recount bool
+	// excused are packs whose certificates do not count on this seat.
+	excused spans.Set[wire.Slot]
+
+	suspects []suspect // held stripes that are to be checked first
+	doubts   int       // the suspects that wait or are being checked
+	checking int
+	// unexplained says that a held stripe could not be read, perhaps only because the archive was down.
+	unexplained bool
+	pause       int // in ticks, after such a failure
+	checkAfter  int
+	mendAfter   int
+	mended      wire.Slot // the last slot of the pack whose repair was tried last
+}
+
+type suspect struct {
+	pack *wire.Pack
+	row  int
+}
+
+// HeldThrough is the slot up to which the node holds its stripe of each ordered pack that is not broken. It has no bound
+// if the node holds them all.
+func (c *Core) HeldThrough() wire.Slot {
+	if unheld := c.held.unheld.Without(c.held.broken...); len(unheld) > 0 {
+		return unheld[0].After
+	}
+	return math.MaxUint64
+}
+
+// HoldsSigned reports whether the node holds each stripe that a certificate counts on, and has no reason to doubt that.
+func (c *Core) HoldsSigned() bool {
+	h := &c.held
+	return h.doubts == 0 && len(h.unheld.Without(h.excused...).Without(h.broken...)) == 0
+}
+
+// recallHeld trusts what was held before the start once a few samples have passed, so that a start takes no longer with age.
+func (c *Core) recallHeld(through wire.Slot) {
+	later := c.catalog.after(through)
+	for i := range later {
+		c.owe(&later[i].Pack, true)
+	}
+	if held := c.catalog.packs[:len(c.catalog.packs)-len(later)]; len(held) > 0 {
+		picks := []int{0, len(held) - 1}
+		for range startSamples {
+			picks = append(picks, c.cfg.Rand().IntN(len(held)))
+		}
+		for _, i := range picks {
+			c.suspect(&held[i].Pack, c.anyRow(&held[i].Pack))
+		}
+	}
+}
+
+func (c *Core) anyRow(p *wire.Pack) int { return c.cfg.Rand().IntN(pack.Rows(p)) }
+
+// hasStripe is false for a pack from before the node's seat was added.
+func (c *Core) hasStripe(p *wire.Pack) bool { return c.position < p.Coding.Shards }
+
+// owe takes a pack that has joined the catalog.
+func (c *Core) owe(p *wire.Pack, signed bool) {
+	h, shelved := &c.held, false
+	for o := range c.offers() {
+		shelved = shelved || (o.shelved && o.pack == *p)
+	}
+	if h.recount, c.turns.due = true, true; shelved || !c.hasStripe(p) {
+		return
+	}
+	if h.unheld, h.unchecked = h.unheld.With(p.Slots()), h.unchecked.With(p.Slots()); !signed {
+		h.excused = h.excused.With(p.Slots())
+	}
+}
+
+func (c *Core) isOrdered(p *wire.Pack) bool {
+	ordered := c.catalog.find(p.First)
+	return ordered != nil && *ordered == *p
+}
+
+// suspect follows a failed read of a stripe.
+func (c *Core) suspect(p *wire.Pack, row int) {
+	h := &c.held
+	c.chunks.forget(p)
+	for o := range c.offers() {
+		o.shelved = o.shelved && o.pack != *p
+	}
+	if c.isOrdered(p) && c.hasStripe(p) && !h.unheld.Has(p.First) && h.doubts < 2+startSamples &&
+		!slices.ContainsFunc(h.suspects, func(s suspect) bool { return *s.pack == *p }) {
+		h.suspects, h.doubts, c.turns.due = append(h.suspects, suspect{p, row}), h.doubts+1, true
+	}
+}
+
+// sample is the routine. Each slot is as likely as any other.
+func (c *Core) sample() {
+	if packed := c.catalog.packed(); packed > 0 && c.ticks%sampleTicks == 0 {
+		if p := c.catalog.find(1 + wire.Slot(c.cfg.Rand().Uint64N(uint64(packed)))); c.hasStripe(p) && !c.held.unheld.Has(p.First) {
+			c.check(p, c.anyRow(p), true, func() {})
+		}
+	}
+}
+
+func (c *Core) startChecks() {
+	for h := &c.held; h.checking < checksAtOnce; {
+		if len(h.suspects) > 0 {
+			s := h.suspects[0]
+			h.suspects = h.suspects[1:]
+			c.check(s.pack, s.row, true, func() { h.doubts-- })
+		} else if len(h.unchecked) > 0 && c.ticks >= h.checkAfter {
+			p := c.catalog.find(h.unchecked[0].After + 1)
+			h.unchecked = h.unchecked.Without(p.Slots())
+			c.check(p, c.anyRow(p), false, func() {})
+		} else {
+			return
+		}
+	}
+}
+
+func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
+	h := &c.held
+	h.checking++
+	var err error
+	c.cfg.Work(func() { err = c.shelf.check(p, row) }, func() {
+		h.checking, c.turns.due = h.checking-1, true
+		if done(); err == nil {
+			if c.metrics.checked.Inc(); !wasHeld && !h.lacking.Has(p.First) && !h.unchecked.Has(p.First) {
+				h.unheld, h.pause = h.unheld.Without(p.Slots()), 0
+			}
+			return
+		}
+		if wasHeld && !h.unheld.Has(p.First) {
+			if c.failed("check", p.First, err); isDamage(err) {
+				c.doubtAll()
+			} else {
+				h.unexplained = true
+			}
+		}
+		h.unheld, h.lacking, h.unchecked = h.unheld.With(p.Slots()), h.lacking.With(p.Slots()), h.unchecked.Without(p.Slots())
+		if isDamage(err) {
+			h.lost = h.lost.With(p.Slots())
+		} else { // or an archive that is down would have every stripe read back whole
+			h.pause = min(max(2*h.pause, restTicks), sampleTicks)
+			h.checkAfter = c.ticks + h.pause
+		}
+	})
+}
+
+// doubtAll follows the loss of a stripe, which may not be the only one.
+func (c *Core) doubtAll() {
+	h := &c.held
+	h.unexplained = false
+	if first := slices.IndexFunc(c.catalog.packs, func(o Ordered) bool { return c.hasStripe(&o.Pack) }); first >= 0 { // groups only grow
+		all := spans.Set[wire.Slot]{{After: c.catalog.packs[first].Pack.First - 1, Until: c.catalog.packed()}}
+		h.unheld, h.unchecked = all, all.Without(h.lacking...)
+	}
+	for o := range c.offers() {
+		o.shelved = false
+	}
+}
+
+// startMending goes round the lacking stripes, so that one which cannot be rebuilt holds up no other.
+func (c *Core) startMending() {
+	h := &c.held
+	if c.shelving || len(h.lacking) == 0 || c.ticks < h.mendAfter {
+		return
+	}
+	later := h.lacking.Without(spans.Of(0, h.mended))
+	if len(later) == 0 {
+		later = h.lacking
+	}
+	p := c.catalog.find(later[0].After + 1)
+	h.mended = p.Last
+	c.shelve(p, func(d *draft, done func(error)) { c.recode(p, d, c.rowsOfHolders(p), done) }, func(written bool, err error) {
+		if err != nil {
+			if h.mendAfter = c.ticks + restTicks; errors.Is(err, errNoChunk) { // its archive has answered, and not with the stripe
+				h.lost = h.lost.With(p.Slots())
+			}
+			c.failed("repair", p.First, err)
+			return
+		}
+		if written {
+			if c.metrics.mended.Inc(); h.unexplained {
+				c.doubtAll()
+			}
+		}
+		h.unheld, h.lacking, h.unchecked = h.unheld.Without(p.Slots()), h.lacking.Without(p.Slots()), h.unchecked.Without(p.Slots())
+		h.lost = h.lost.Without(p.Slots())
+		h.pause, h.checkAfter, h.unexplained = 0, 0, h.unexplained && len(h.lacking) > 0
+	})
+}

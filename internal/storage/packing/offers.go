@@ -1,0 +1,235 @@
+package packing
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/wire"
+)
+
+// keptOffers of each range are remembered: those of the latest turns.
+const keptOffers = 3
+
+// offer is a pack that may be ordered. A node takes one for each range and turn, which bounds what liars can have it verify and store.
+type offer struct {
+	pack     wire.Pack
+	turn     uint32
+	age      int // in ticks, since it was first heard of, and then since it had its vouchers
+	vouchers wire.Tally
+	receipts []wire.PackReceipt // by member; each is true, or expired from the start
+	drafters wire.MemberSet     // who say that they serve every stripe
+
+	// The rest is this node's own part.
+	draft            *draft
+	unsound, shelved bool
+	tries, restUntil int
+}
+
+func newOffer(p wire.Pack, turn uint32) *offer {
+	return &offer{pack: p, turn: turn, receipts: make([]wire.PackReceipt, p.Coding.Shards)}
+}
+
+// offers yields those of the earliest range first, and in each range the newest.
+func (c *Core) offers() iter.Seq[*offer] {
+	return func(yield func(*offer) bool) {
+		for _, r := range c.turns.ranges {
+			for _, o := range slices.Backward(r.offers) {
+				if !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Core) isVouched(o *offer) bool { return len(o.vouchers) > c.members().Liars }
+
+// add puts an offer in the place of any other of its turn.
+func (r *open) add(o *offer) {
+	r.offers = append(slices.DeleteFunc(r.offers, func(other *offer) bool { return other.turn == o.turn }), o)
+	slices.SortFunc(r.offers, func(a, b *offer) int { return cmp.Compare(a.turn, b.turn) })
+	r.offers = r.offers[max(len(r.offers)-keptOffers, 0):]
+}
+
+func (c *Core) rangeAt(first wire.Slot) *open {
+	if at := slices.IndexFunc(c.turns.ranges, func(r *open) bool { return r.first == first }); at >= 0 {
+		return c.turns.ranges[at]
+	}
+	return nil
+}
+
+func (c *Core) tellOffers() {
+	m := &wire.PackOffers{Signs: c.signs(), Lacks: c.lacks()}
+	for o := range c.offers() {
+		told := wire.PackOffer{Pack: o.pack, Turn: o.turn, Vouchers: o.vouchers, Drafted: o.draft != nil}
+		if o.shelved {
+			told.Receipt = &o.receipts[c.position]
+		}
+		if len(o.vouchers) > 0 {
+			m.Offers = append(m.Offers, told)
+		}
+	}
+	if len(m.Offers) == 0 {
+		c.cfg.SendLazy(m, c.members().Nodes...)
+	} else {
+		c.cfg.Send(m, c.members().Nodes...)
+	}
+}
+
+func (c *Core) hearOffers(from uint8, m *wire.PackOffers) {
+	c.reviewEpoch()
+	c.noteLacks(from, m.Lacks)
+	p := &c.turns.peers[from]
+	if p.heardAt = max(c.ticks, 1); m.Signs {
+		p.signedAt = p.heardAt
+	}
+	for i := 0; i < len(m.Offers) && p.forgedAt != p.heardAt; i++ { // a false signature costs its sender the rest of the tick
+		if !c.hearOffer(from, &m.Offers[i]) {
+			p.forgedAt = p.heardAt
+		}
+	}
+}
+
+// hearOffer reports whether each signature that it has checked was true.
+func (c *Core) hearOffer(from uint8, told *wire.PackOffer) bool {
+	r, n, members := c.rangeAt(told.Pack.First), c.cfg.Network, c.members()
+	if r == nil || !c.fits(&told.Pack) {
+		return true
+	}
+	o := r.offerOf(told.Turn)
+	switch {
+	case o != nil && (o.pack == told.Pack || c.isVouched(o)):
+	case len(r.offers) == keptOffers && told.Turn < r.offers[0].turn:
+	case len(told.Vouchers) > members.Liars: // an honest member has come to that turn
+		if pack.CheckVouchers(n, &told.Pack, told.Turn, told.Vouchers) != nil {
+			return false
+		}
+		o = newOffer(told.Pack, told.Turn)
+		r.add(o)
+	case o == nil && told.Turn <= r.turn && from == c.builderOf(r.first, told.Turn):
+		o = newOffer(told.Pack, told.Turn)
+		r.add(o)
+	}
+	if o == nil || o.pack != told.Pack {
+		return true
+	}
+	if c.turns.due = true; told.Drafted {
+		o.drafters.Add(from)
+	} else {
+		o.drafters.Remove(from)
+	}
+	for _, v := range told.Vouchers {
+		if c.isVouched(o) || o.vouchers.Has(v.Index) {
+			continue
+		} else if !c.signedBy(v, o.pack.VoucherDigest(n, o.turn)) {
+			return false
+		}
+		c.addVoucher(o, v)
+	}
+	if receipt := told.Receipt; receipt != nil && receipt.Index == from && receipt.Until > o.receipts[from].Until {
+		if !c.signedBy(receipt.Endorsement, o.pack.ReceiptDigest(n, receipt.Until)) {
+			return false
+		}
+		o.receipts[from] = *receipt
+	}
+	return true
+}
+
+func (c *Core) signedBy(e wire.Endorsement, digest sig.Hash) bool {
+	members := c.members()
+	return int(e.Index) < members.Size() && !members.Members[e.Index].Vacant() && members.Members[e.Index].Key.Verify(digest, e.Signature)
+}
+
+// fits holds a pack to what an honest builder makes, so that a liar can neither cut the log into crumbs, nor choose a costly rate.
+func (c *Core) fits(p *wire.Pack) bool {
+	members, end := c.members(), c.rangeEnd(p.First)
+	signers := int(p.Coding.Needed) + pack.Margin(members)
+	return p.Check() == nil && p.Coding.Group == c.group && int(p.Coding.Shards) == members.Size() &&
+		signers >= c.fewestSigners() && signers <= members.Size() &&
+		(p.Last == end || (p.Last < end && p.Bytes >= largeBytes)) && p.Bytes <= mostBytes
+}
+
+// addVoucher gives the signers a whole turn once the offer has enough.
+func (c *Core) addVoucher(o *offer, v wire.Endorsement) {
+	if c.isVouched(o) || !o.vouchers.Add(v) || !c.isVouched(o) {
+		return
+	}
+	if r := c.rangeAt(o.pack.First); r != nil && o.turn >= r.turn {
+		r.begin(o.turn)
+	}
+	o.age = 0
+}
+
+// ReceiptLife is how far past the newest slot a receipt expires. A report lands within that. It is well under a batch's life, since a
+// node must wait it out after each start, however slow the log is.
+func ReceiptLife(p wire.Params) wire.Slot {
+	granted := wire.GrantedLife(p)
+	return min(granted, max(p.ReportAge, granted/4))
+}
+
+// A receipt is renewed after a quarter of its life, and no longer used in the last quarter.
+func (c *Core) receiptLife() (newest, life wire.Slot) {
+	_, newest = c.host.Slots()
+	return newest, ReceiptLife(c.cfg.Network.Params)
+}
+
+// renewReceipts is the only place where a receipt is signed.
+func (c *Core) renewReceipts() {
+	newest, life := c.receiptLife()
+	for o := range c.offers() {
+		if own := &o.receipts[c.position]; o.shelved && own.Until < newest+life-life/4 && c.signs() {
+			own.Index, own.Until = c.position, newest+life
+			own.Signature = c.cfg.Key.Sign(o.pack.ReceiptDigest(c.cfg.Network, own.Until))
+			c.turns.news, c.turns.due = true, true
+		}
+	}
+}
+
+// certificate returns nil unless enough receipts have time left.
+func (c *Core) certificate(o *offer) *wire.PackCertificate {
+	newest, life := c.receiptLife()
+	fresh := slices.DeleteFunc(slices.Clone(o.receipts), func(r wire.PackReceipt) bool { return r.Until <= newest+life/4 })
+	if len(fresh) < pack.Signers(c.members(), o.pack.Coding.Needed) {
+		return nil
+	}
+	return &wire.PackCertificate{Pack: o.pack, Receipts: fresh}
+}
+
+// certify sends the next pack's certificate, once a tick until it is ordered.
+func (c *Core) certify() {
+	t := &c.turns
+	if len(t.ranges) == 0 || t.certifiedAt == c.ticks {
+		return
+	}
+	for _, o := range t.ranges[0].offers {
+		if cert := c.certificate(o); cert != nil {
+			t.certifiedAt = c.ticks
+			c.cfg.Send(cert, c.cfg.Network.Sequencers().Nodes...)
+			return
+		}
+	}
+}
+
+// source picks a member to copy an offer's chunks from, and another after each failure.
+func (c *Core) source(o *offer) (member uint8, found bool) {
+	drafters := slices.DeleteFunc(slices.Collect(o.drafters.All()), c.isSilent)
+	if len(drafters) == 0 {
+		return 0, false
+	}
+	return drafters[(int(c.position)+o.tries)%len(drafters)], true
+}
+
+func (c *Core) isSilent(member uint8) bool {
+	return member != c.position && c.ticks-c.turns.peers[member].heardAt > silentTicks
+}
+
+// rest follows a job on an offer that has failed.
+func (c *Core) rest(o *offer, job string, err error) {
+	o.tries, o.restUntil = o.tries+1, c.ticks+restTicks
+	if c.rangeAt(o.pack.First) != nil { // or else its drafts are gone for a good reason
+		c.failed(job, o.pack.First, err)
+	}
+}

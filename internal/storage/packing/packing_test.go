@@ -1,0 +1,296 @@
+package packing_test
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/fitness"
+	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/recovery"
+	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/wire"
+)
+
+func TestHistoryIsKeptOnceAndBearsFiveLostNodes(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(8, 500_000)
+	require.True(t, slices.ContainsFunc(r.packs, func(o wire.OrderedPack) bool { return pack.Rows(&o.Pack) > 3 }))
+	kept, saved := 0, 0
+	for _, b := range r.batches {
+		saved += int(b.Header.Length())
+	}
+	for _, n := range r.nodes {
+		require.Len(t, stripesOf(n), len(archiveOf(n).Files), "no shard is archived")
+		for _, file := range archiveOf(n).Files {
+			kept += len(file)
+		}
+	}
+	require.Less(t, float64(kept)/float64(saved), 1.8, "12 for 7, and the blocks")
+
+	for _, n := range r.nodes[:5] { // which have data stripes
+		n.Wipe()
+	}
+	r.readBack()
+}
+
+func TestEmptiedArchivesGetTheSameFilesBack(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(3, 400_000)
+	var before []map[string][]byte
+	for i, n := range r.nodes[2:7] {
+		before = append(before, maps.Clone(archiveOf(n).Files))
+		if clear(archiveOf(n).Files); i%2 == 0 {
+			n.Wipe()
+		}
+		r.restart(n)
+	}
+	r.awaitReady()
+	for i, n := range r.nodes[2:7] {
+		for name, file := range before[i] {
+			require.Equal(t, file, archiveOf(n).Files[name])
+		}
+	}
+}
+
+func TestANewDiskAdoptsItsArchive(t *testing.T) {
+	r := newRig(t, 5)
+	r.release(3, 200_000)
+	n := r.nodes[1]
+	n.Wipe()
+	r.restart(n)
+	r.awaitReady()
+	require.Zero(t, sum("packs_repaired_total", n))
+	require.GreaterOrEqual(t, sum("packs_checked_chunks_total", n), float64(len(r.packs)-1))
+}
+
+func TestTheRoutineFindsALostArchive(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	n := r.nodes[0]
+	first := stripesOf(n)[0]
+	for _, other := range r.Nodes() { // the log stands, so no later pack makes the loss less likely to show
+		if other.ID.Role == wire.RoleSequencer {
+			other.Pause()
+		}
+	}
+	r.Run(time.Second)
+	clear(archiveOf(n).Files)
+	require.True(t, r.RunUntil(3*time.Minute, func() bool { return archiveOf(n).Files[first] != nil }))
+}
+
+func TestARottenChunkIsMendedOnceItIsRead(t *testing.T) {
+	r := newRig(t, 5)
+	r.release(4, 400_000)
+	r.Run(5 * time.Second) // until no draft is left to answer from
+	files := archiveOf(r.nodes[0]).Files
+	name := stripesOf(r.nodes[0])[(r.batches[0].slot-1)/rangeSlots]
+	sound := bytes.Clone(files[name])
+	files[name][1000]++ // in the first frame, which that batch has filled
+	r.readBack()
+	r.await("the file is mended", func() bool { return bytes.Equal(files[name], sound) })
+}
+
+func TestPacksDoWithoutOneMemberButNotTwo(t *testing.T) {
+	r := newRig(t, 12)
+	r.nodes[0].Crash()
+	r.Run(2 * patience)
+	r.release(2, 100_000)
+	require.Equal(t, wire.Coding{Needed: 6, Shards: 12}, r.packs[len(r.packs)-1].Pack.Coding)
+
+	r.nodes[1].Crash()
+	r.save(3, 100_000)
+	stood := r.batches[len(r.batches)-3]
+	r.Run(20 * time.Second)
+	require.Less(t, r.packed(), stood.slot)
+	require.True(t, hasShards(r.nodes[2], stood))
+
+	r.restart(r.nodes[:2]...)
+	r.awaitPacked()
+	r.await("all sign again", func() bool { return r.packs[len(r.packs)-1].Pack.Coding.Needed == 7 })
+	r.await("the absent members have every stripe", func() bool {
+		return sum("packs_unheld_slots", r.nodes...) == 0 && len(stripesOf(r.nodes[0])) >= len(r.packs)
+	})
+}
+
+func TestNoReceiptIsGivenForAStripeThatCannotBeReadBack(t *testing.T) {
+	r := newRig(t, 5, func(n *sim.Node) { archiveOf(n).Forgetful = n.ID.Index == 3 })
+	r.save(1, 1000)
+	r.awaitPacked()
+	for _, o := range r.packs {
+		require.Len(t, o.Receipts, 4)
+		require.False(t, slices.ContainsFunc(o.Receipts, func(r wire.PackReceipt) bool { return r.Index == 3 }))
+	}
+}
+
+func TestAHoardedCertificateExpiresBeforeAnEmptiedSignerIsReady(t *testing.T) {
+	r := newRig(t, 4)
+	var hoarded *wire.PackCertificate
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if cert, is := m.(*wire.PackCertificate); is {
+			hoarded = cert
+			return nil
+		}
+		return m
+	}
+	r.await("a certificate is made", func() bool { return hoarded != nil })
+	n, old := r.nodes[0], hoarded
+	n.Wipe()
+	clear(archiveOf(n).Files)
+	archiveOf(n).Forgetful = true
+	r.restart(n)
+	r.await("it is ready", n.Core.Ready)
+	for _, id := range r.Network.Sequencers().Nodes {
+		r.Node(id).Deliver(r.nodes[1].ID, old)
+	}
+	before := r.packed()
+	r.Run(3 * time.Second)
+	require.Equal(t, before, r.packed())
+}
+
+func TestStripesStayOnTheDisksOfNodesThatCrowdAnArchive(t *testing.T) {
+	parts := map[wire.NodeID]*sim.Archive{}
+	r := newRig(t, 4, func(n *sim.Node) {
+		parts[n.ID] = archiveOf(n)
+		n.Archiving.PartOf = func(seat wire.NodeID) node.Archive { return parts[seat] }
+	})
+	r.release(1, 1000)
+	require.Len(t, slices.DeleteFunc(slices.Clone(r.nodes), func(n *sim.Node) bool { return len(stripesOf(n)) == 0 }), 1)
+	r.nodes[0].Wipe()
+	r.readBack()
+}
+
+func TestTheGuardOnReplacementsCountsStripes(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(1, 1000)
+	spares := func(need fitness.Need) (passed bool) {
+		poll := fitness.NewPoll(r.cfg, r.nodes[0].ID, wire.AskFitness{Request: uint64(r.Elapsed()), Slot: r.head})
+		r.hear = func(from wire.NodeID, m wire.Message) {
+			if answer, is := m.(*wire.Fitness); is {
+				poll.Hear(from, answer)
+			}
+		}
+		var err error
+		for ; !passed && err == nil; r.Run(250 * time.Millisecond) {
+			r.gateway.Do(func() { passed, err = poll.Check(need) })
+		}
+		return passed
+	}
+	for others := 11; others >= 6; others-- {
+		require.Equal(t, others >= 10, spares(fitness.SureRebuild), "with %d others", others)
+		require.Equal(t, others >= 7, spares(fitness.Rebuild), "with %d others", others)
+		r.nodes[others].Crash()
+	}
+}
+
+// survey is that of a recovery, from the nodes that are up.
+func (r *rig) survey() *recovery.Survey {
+	var survivors []recovery.Survivor
+	for _, n := range r.Nodes() {
+		if role := n.ID.Role; n.Up() && (role == wire.RoleStorage || role == wire.RoleSequencer) {
+			state := r.ask(n, new(wire.AskLogState)).(*wire.LogState)
+			survivors = append(survivors, recovery.Survivor{Node: recovery.Node{ID: n.ID, Member: r.Network.Member(n.ID)}, LogState: state})
+		}
+	}
+	return recovery.NewSurvey(r.Network, survivors)
+}
+
+func TestASurveyNeedsSevenHoldersOfEachPack(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(1, 1000)
+	for _, n := range r.nodes[:5] {
+		n.Crash()
+	}
+	require.Empty(t, r.survey().Gaps())
+	r.nodes[5].Crash()
+	require.Equal(t, []recovery.Gap{{}}, r.survey().Gaps())
+}
+
+func TestTheBatchesOfABrokenPackAreOwedAgain(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(1, 100_000)
+	first := r.batches[0]
+	for _, n := range r.nodes[:6] {
+		clear(archiveOf(n).Files)
+		r.restart(n)
+	}
+	r.await("every node owes the first batch", func() bool {
+		r.Run(time.Second)
+		return !slices.ContainsFunc(r.nodes, func(n *sim.Node) bool {
+			return !slices.Contains(r.ask(n, &wire.AskDebts{From: 1}).(*wire.Debts).Batches, wire.LostBatch{Slot: first.slot, Root: first.root})
+		})
+	})
+	require.Equal(t, []recovery.Gap{{After: first.slot - 1, Lacking: true}}, r.survey().Gaps())
+}
+
+func TestShardsThatAreStillThereOutliveTheirBrokenPack(t *testing.T) {
+	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.KeepBytes = 1 << 30 })
+	r.save(4, 100_000)
+	r.awaitPacked()
+	r.Run(3 * time.Second)
+	for _, n := range r.nodes[:3] {
+		n.Wipe()
+		clear(archiveOf(n).Files)
+		r.restart(n)
+	}
+	r.Run(time.Second)
+	r.awaitReady()
+	for _, n := range r.nodes {
+		n.Archiving.KeepBytes = 0
+		r.restart(n)
+	}
+	r.Run(20 * time.Second)
+	r.awaitReady()
+	r.nodes[3].Wipe()
+	r.nodes[4].Wipe()
+	r.readBack()
+}
+
+func TestArchivedShardsArePackedOnceTheSwitchIsOn(t *testing.T) {
+	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.Packing.On = false })
+	r.save(20, 200_000)
+	r.await("shards are archived", func() bool { return len(archiveOf(r.nodes[4]).Files) > 10 })
+	require.Zero(t, r.packed())
+	var old []map[string][]byte
+	for _, n := range r.nodes {
+		old, n.Archiving.Packing.On = append(old, maps.Clone(archiveOf(n).Files)), true
+		r.restart(n)
+	}
+	r.awaitPacked()
+	r.Run(10 * time.Second)
+	for i, n := range r.nodes {
+		for name, file := range old[i] {
+			require.Equal(t, file, archiveOf(n).Files[name], "no file of the old archive is touched")
+			delete(archiveOf(n).Files, name)
+		}
+		n.Archiving.Packing.On = false
+		r.restart(n)
+	}
+	r.readBack()
+	r.awaitReady()
+}
+
+func TestATightDiskArchivesShardsOnlyOncePacksAreBehind(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) {
+		n.Archiving.Packing.RangeSlots = 16
+		n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
+	})
+	n := r.nodes[0]
+	r.Run(10 * time.Second) // for the packs of the quick slots that follow a start
+	r.release(4, 100_000)
+	require.Len(t, stripesOf(n), len(archiveOf(n).Files))
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if _, is := m.(*wire.PackCertificate); is {
+			return nil
+		}
+		return m
+	}
+	r.save(4, 100_000)
+	r.await("shards are archived", func() bool { return len(stripesOf(n)) < len(archiveOf(n).Files) })
+}

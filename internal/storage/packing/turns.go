@@ -1,0 +1,162 @@
+package packing
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/pack"
+	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/wire"
+)
+
+// This file decides who tries what, and when. Members may disagree on all of it, which costs only time, or a stripe that no log orders.
+
+const (
+	// openRanges are worked on at once, since one builder is too slow for the peak.
+	openRanges = 8
+	// A member is absent once it has not said for silentTicks that it signs.
+	silentTicks = 3 * ticksPerSecond
+	// After a member has withheld a receipt, packs do without one for grudge times the patience. A liar can thus have only so few
+	// packs stored twice.
+	grudge = 30
+)
+
+type turns struct {
+	ranges []*open // ascending
+	epoch  uint32  // of the storage nodes whose signatures they have
+	peers  [wire.MaxMembers]peer
+
+	lowerUntil  int // the tick before which no pack needs every member
+	certifiedAt int // the tick in which a certificate was last sent
+	due, news   bool
+}
+
+type peer struct {
+	heardAt, signedAt int // the ticks of its last message, and of its last word that it signs; zero if there was none
+	forgedAt          int
+	lacks             spans.Set[wire.Slot]
+}
+
+// open is a range of slots that no ordered pack has yet.
+type open struct {
+	first  wire.Slot
+	turn   uint32
+	waited int      // ticks of this turn
+	built  bool     // this node has begun its build of this turn
+	offers []*offer // by ascending turn
+}
+
+// rangeEnd is the last slot of the range that has a slot. Only a very large pack ends sooner.
+func (c *Core) rangeEnd(slot wire.Slot) wire.Slot {
+	return (slot + c.rangeSlots - 1) / c.rangeSlots * c.rangeSlots
+}
+
+func (c *Core) builderOf(first wire.Slot, turn uint32) uint8 {
+	return uint8((uint64((first-1)/c.rangeSlots) + uint64(turn)) % uint64(c.members().Size()))
+}
+
+// reviewEpoch forgets all offers once a member has changed, so that every signature in them is a present member's.
+func (c *Core) reviewEpoch() {
+	if t, epoch := &c.turns, c.cfg.Network.StorageEpoch(); epoch != t.epoch {
+		t.epoch, t.ranges = epoch, nil
+	}
+}
+
+// reviewRanges opens those after the ordered packs that the node has read to their ends.
+func (c *Core) reviewRanges() {
+	c.reviewEpoch()
+	t, before := &c.turns, c.turns.ranges
+	head, _ := c.host.Slots()
+	t.ranges, t.due = nil, true
+	if c.catalog.through == 0 || c.catalog.walking && len(before) == 0 { // its packs may be far behind the log's
+		return
+	}
+	for first := c.catalog.packed() + 1; len(t.ranges) < openRanges && c.rangeEnd(first) <= head; first = c.rangeEnd(first) + 1 {
+		if at := slices.IndexFunc(before, func(r *open) bool { return r.first == first }); at >= 0 {
+			t.ranges = append(t.ranges, before[at])
+		} else {
+			t.ranges = append(t.ranges, &open{first: first})
+		}
+	}
+}
+
+// Behind reports whether more ranges wait than are worked on at once.
+func (c *Core) Behind() bool {
+	head, _ := c.host.Slots()
+	return head > c.catalog.packed()+openRanges*c.rangeSlots && !c.Learning()
+}
+
+func (c *Core) isAbsent(member uint8) bool {
+	if member == c.position {
+		return !c.signs()
+	}
+	at := c.turns.peers[member].signedAt
+	return at == 0 || c.ticks-at > silentTicks
+}
+
+// absent counts the members that do not sign, and returns for how many ticks the last of them has not.
+func (c *Core) absent() (count, ticks int) {
+	for member := range uint8(c.members().Size()) {
+		if c.isAbsent(member) {
+			count, ticks = count+1, c.ticks-c.turns.peers[member].signedAt
+		}
+	}
+	return count, ticks
+}
+
+// coding is that of a pack which can be certified now. Packs wait for a short absence. They do without one member at most, since
+// lower rates save little over the shards.
+func (c *Core) coding() (_ wire.Coding, possible bool) {
+	signers := c.members().Size()
+	switch absent, ticks := c.absent(); {
+	case absent > 1, absent == 1 && ticks < c.patience:
+		return wire.Coding{}, false
+	case absent == 1:
+		signers--
+	case c.ticks < c.turns.lowerUntil:
+		signers = c.fewestSigners()
+	}
+	coding, err := pack.CodingFor(c.cfg.Network, c.group, signers)
+	return coding, err == nil
+}
+
+func (c *Core) fewestSigners() int { return max(c.members().Size()-1, pack.Signers(c.members(), 1)) }
+
+// passTime ends the turns that have had their time. Each is longer than the last, so that one is long enough for a slow network.
+func (c *Core) passTime() {
+	if _, possible := c.coding(); !possible {
+		return
+	}
+	for _, r := range c.turns.ranges {
+		if slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil }) {
+			continue
+		}
+		for _, o := range r.offers {
+			if o.age++; o.age == c.patience && c.isVouched(o) && pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size() {
+				c.turns.lowerUntil = c.ticks + grudge*c.patience
+			}
+		}
+		if r.waited++; r.waited > c.patience*(1+int(r.turn)) || (c.isAbsent(c.builderOf(r.first, r.turn)) && r.offerOf(r.turn) == nil) {
+			r.begin(r.turn + 1)
+		}
+	}
+}
+
+func (r *open) begin(turn uint32) { r.turn, r.waited, r.built = turn, 0, false }
+
+func (r *open) offerOf(turn uint32) *offer {
+	if at := slices.IndexFunc(r.offers, func(o *offer) bool { return o.turn == turn }); at >= 0 {
+		return r.offers[at]
+	}
+	return nil
+}
+
+// shouldVouch picks the builder and the next members who are there. The others step in if those take long.
+func (c *Core) shouldVouch(o *offer) bool {
+	size, before := uint8(c.members().Size()), 0
+	for member := c.builderOf(o.pack.First, o.turn); member != c.position; member = (member + 1) % size {
+		if !c.isAbsent(member) {
+			before++
+		}
+	}
+	return before <= c.members().Liars || o.age > c.patience/4
+}
