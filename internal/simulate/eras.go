@@ -42,6 +42,7 @@ func (d *disaster) enterEra(next *wire.Network) {
 		d.forgetAnswers(kept, d.log.finalAt[kept])
 	}
 	w.forgetPast(kept)
+	d.log.noteLostPacks(kept)
 	d.log.replayUpTo(last)
 	w.head = max(w.head, last.Slot)
 	d.logReader = newLogReader(d.run)

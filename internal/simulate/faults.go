@@ -53,6 +53,9 @@ func (r *run) scheduleFaults() {
 	for i := 0; i < 2 && hasThreeZones(r.result.Seed) && !r.drops.alone; i++ {
 		r.scheduleFault(fault{"zone cut off", (*run).cutOffZone})
 	}
+	if r.packs != nil && !r.drops.alone {
+		r.packs.scheduleFaults()
+	}
 	r.favourSnapshots()
 	if r.onDisk && !r.drops.alone {
 		r.schedulePageFaults()

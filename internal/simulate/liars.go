@@ -18,6 +18,8 @@ type liar struct {
 	// says may change a message, which is the receiver's own copy, or return nil to withhold it.
 	says    func(from, to *sim.Node, m wire.Message) wire.Message
 	ignores func(from *sim.Node, m wire.Message) bool
+	// withholdsPacks says that no pack can count on its receipt.
+	withholdsPacks bool
 }
 
 // character takes a seat.
@@ -46,7 +48,7 @@ func (r *run) castLiars() {
 	}
 	r.castAmong(n.Sequencers(), sequencerLiars, 0.45)
 	for group := range n.Params.StorageGroups {
-		r.castAmong(n.Group(group), storageLiars, 0.4)
+		r.castStorageLiars(n.Group(group))
 	}
 	if r.Chance(0.2) && len(r.shared) == 0 {
 		r.forged = pick(r, r.traffic.chains()...)
@@ -167,6 +169,8 @@ func (r *run) misinformer(seat wire.NodeID) {
 				oldest[m.Topic] = m.ProvenSlice
 			}
 			m.ProvenSlice = oldest[m.Topic]
+		case *wire.Packed:
+			m.Slot, m.At = 1<<40, pick(r, 0, m.At+1, 1<<40)
 		case *wire.Tip:
 			m.View = pick[wire.View](r, 0, 1<<40)
 		case *wire.Vote:
@@ -229,7 +233,7 @@ func (r *run) dawdler(seat wire.NodeID) {
 
 // discarder is a storage node that signs for everything at once, and keeps nothing.
 func (r *run) discarder(seat wire.NodeID) {
-	r.add(seat, &liar{start: func(cfg node.Config) (node.Core, error) {
+	r.add(seat, &liar{withholdsPacks: true, start: func(cfg node.Config) (node.Core, error) {
 		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			switch m := m.(type) {
 			case *wire.Store:

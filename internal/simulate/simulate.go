@@ -123,6 +123,7 @@ type run struct {
 	client        *believer
 	logReader     *logReader
 	rollout       *rollout // nil unless the run has one
+	packs         *packing // nil in a run without any
 
 	honestChains []wire.ChainID
 	gateways     []*machine // the honest ones
@@ -189,11 +190,14 @@ func (r *run) play() {
 	}
 	r.runTo(r.calmAt)
 	r.note("calm")
-	if r.recovers() {
+	if r.recovers() && (r.packs == nil || r.packs.catchUp()) {
 		r.inspect()
 	}
 	if r.indexer != nil {
 		r.indexer.check()
+	}
+	if r.packs != nil && !r.broken() {
+		r.packs.bearMargin()
 	}
 	r.tally()
 }

@@ -36,6 +36,7 @@ type finalLog struct {
 	twins        map[wire.ChainID]*twin
 	values       map[ballot][]uint64    // in the first verdict that counts
 	placesOnLiar map[wire.ID]wire.Place // of the first well-formed entries of the lying chain
+	packed       packedLog
 }
 
 // ballot is one chain's say on one copy of a bundle.
@@ -50,7 +51,7 @@ func newFinalLog(r *run) *finalLog {
 		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
 		values: map[ballot][]uint64{}, everProposed: map[sig.Hash]*wire.Proposal{}, overviews: map[wire.Slot]*wire.ProvenSlice{},
-		placesOnLiar: map[wire.ID]wire.Place{},
+		placesOnLiar: map[wire.ID]wire.Place{}, packed: packedLog{through: map[uint8]wire.Slot{}},
 	}
 }
 
@@ -100,6 +101,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 		l.witness.longestPause = max(l.witness.longestPause, next.Time.Std().Sub(l.state.Time.Std()))
 	}
 	l.state, l.finalAt = next, append(l.finalAt, l.Elapsed())
+	l.notePacks(block)
 	if l.noteValues(block); l.rollout != nil {
 		l.rollout.checkSwitches(block)
 	}

@@ -98,6 +98,8 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.slice(m)
 	case *wire.FoundSlice:
 		w.slice(&m.ProvenSlice)
+	case *wire.PackOffers:
+		w.packs.lacks[from.ID] = slices.Clone(m.Lacks)
 	case *wire.Store:
 		w.store(&m.Header)
 	case *wire.Proposal:
@@ -134,6 +136,7 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 		w.durable(sender, "receipt", m.Root[:])
 	case *wire.Holdings:
 		w.complete[from.ID] = m.Complete
+		w.packs.checkHoldings(sender, m)
 	case *wire.SignedRoot:
 		w.agree(sameWord, fact{"root of a slot", chain, uint64(m.Slot)}, m.Root)
 	case *wire.Results:

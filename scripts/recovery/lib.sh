@@ -120,3 +120,31 @@ status() { "$H" status --nodes --timeout 5s 2>&1 | sed -n '/^The network/,$p' | 
 successor() { "$H" keygen "net/nodes/$1" --address "127.0.0.1:$2" --genesis net/genesis.json "${@:3}" 2> /dev/null; }
 # audit_shows TEXT: the audit passes, and lists an act.
 audit_shows() { "$H" audit > said 2>&1 && grep -q "$1" said || wrong "the audit fails, or lacks \"$1\": $(brief 600 < said)"; }
+# make_packs: turns them on in every storage node.
+make_packs() { local n; for n in $STORAGE; do sed -i '1i packs = true' "net/nodes/$n/node.toml"; done; }
+# release_shards: goes on paying until storage has deleted every segment of shards that it has now.
+release_shards() { within 240 all_gone net/nodes/storage-*/data/shards/*.log || die "the shards were not released"; }
+all_gone() { local file; pay 100 2 filler; for file in "$@"; do [ ! -e "$file" ] || return 1; done; }
+# start_s3: runs SeaweedFS, whose program is $WEED, in this case's namespace.
+start_s3() {
+	local i=0 part ports=()
+	S3_PORT=$((20000 + SHELL_ID % 1000 * 8)) # it names sockets outside the namespace by its ports
+	for part in s3 master volume filer; do ports+=("-$part.port=$((S3_PORT + i++))" "-$part.port.grpc=$((S3_PORT + i++))"); done
+	mkdir s3; (umask 077; echo test-id:test-secret > s3.key)
+	echo '{"identities": [{"name": "test", "credentials": [{"accessKey": "test-id", "secretKey": "test-secret"}], "actions": ["Admin"]}]}' > s3/s3.json
+	(cd s3 && HOME=$PWD exec "$WEED" server -dir=. -ip=127.0.0.1 -master.telemetry=false -master.peers=none -volume.minFreeSpace=0 -volume.max=400 \
+		-master.volumeSizeLimitMB=64 -s3 -s3.config=s3.json "${ports[@]}" -s3.port.iceberg=0 -s3.localSocket=s3.sock -filer.localSocket=filer.sock) > s3.log 2>&1 &
+	PID[s3]=$!
+}
+s3_put() { curl -sfm 20 -o /dev/null -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user test-id:test-secret -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:2}" "http://127.0.0.1:$S3_PORT/$1"; }
+# new_archive NODE...: each gets an empty one of its own in place of any that it has. With WEED set that is a bucket, and else a folder.
+new_archive() {
+	local n name
+	for n in "$@"; do
+		name=$n-$((++ARCHIVES)); sed -i '/^\[archive\]/,$d' "net/nodes/$n/node.toml"; give_archive "archives/$name" "$n"
+		[ -n "${WEED:-}" ] || continue
+		{ within 90 s3_put "$name" && within 90 s3_put "$name/first" -d x; } || die "making a bucket"
+		sed -i "s|^folder = .*|endpoint = \"http://127.0.0.1:$S3_PORT\"\nbucket = \"$name\"\ncredentials = \"$T/s3.key\"|" "net/nodes/$n/node.toml"
+	done
+}
+ARCHIVES=0

@@ -53,6 +53,9 @@ var withdrawalsFile []byte
 //go:embed upgrades.toml
 var upgradesFile []byte
 
+//go:embed packs.toml
+var packsFile []byte
+
 // usualSeeds is how many seeds the simulator gets to catch a bug.
 const usualSeeds = 500
 
@@ -74,6 +77,8 @@ type Bug struct {
 	Also   []Edit   `toml:"also"` // further edits that the bug takes
 	Checks []string `toml:"checks"`
 	Seeds  int      `toml:"seeds"` // for a bug that few runs meet
+	// Disasters says that only the seeds with both packs and disasters show it.
+	Disasters bool `toml:"disasters"`
 	// Test is set for a bug that the simulator cannot see. It names a package, and Checks then names tests of it.
 	Test string `toml:"test"`
 	// Lies are edits of other files that make real nodes tell the lie which the bug lets through.
@@ -87,7 +92,7 @@ type Bug struct {
 
 // Bugs lists them all.
 func Bugs() ([]Bug, error) {
-	var file, ahead, losses, eras, order, zones, errands, trains, withdrawals, upgrades struct {
+	var file, ahead, losses, eras, order, zones, errands, trains, withdrawals, upgrades, packs struct {
 		Bugs []Bug `toml:"bug"`
 	}
 	err := errors.Join(tomlfile.Decode("bugs.toml", bugsFile, &file), tomlfile.Decode("ahead.toml", aheadFile, &ahead),
@@ -95,7 +100,7 @@ func Bugs() ([]Bug, error) {
 		tomlfile.Decode("order.toml", orderFile, &order), tomlfile.Decode("zones.toml", zonesFile, &zones),
 		tomlfile.Decode("errands.toml", errandsFile, &errands), tomlfile.Decode("trains.toml", trainsFile, &trains),
 		tomlfile.Decode("withdrawals.toml", withdrawalsFile, &withdrawals),
-		tomlfile.Decode("upgrades.toml", upgradesFile, &upgrades))
+		tomlfile.Decode("upgrades.toml", upgradesFile, &upgrades), tomlfile.Decode("packs.toml", packsFile, &packs))
 	for i := range ahead.Bugs {
 		ahead.Bugs[i].WhyNoWorkload = "no workload forges a proposal, or drops a chosen block"
 	}
@@ -123,7 +128,14 @@ func Bugs() ([]Bug, error) {
 	for i := range upgrades.Bugs {
 		upgrades.Bugs[i].WhyNoWorkload, upgrades.Bugs[i].firstSeed = "no workload has two releases", simulate.FirstUpgrade
 	}
-	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs, withdrawals.Bugs, upgrades.Bugs), err
+	for i := range packs.Bugs {
+		b := &packs.Bugs[i]
+		if b.WhyNoWorkload, b.firstSeed = "no workload has liars or disasters beside packs", simulate.FirstPacks; b.Disasters {
+			b.firstSeed += simulate.FirstDisaster
+		}
+	}
+	return slices.Concat(file.Bugs, ahead.Bugs, losses.Bugs, eras.Bugs, order.Bugs, zones.Bugs, errands.Bugs, trains.Bugs, withdrawals.Bugs,
+		upgrades.Bugs, packs.Bugs), err
 }
 
 // Edits lists all that the bug changes.
