@@ -62,6 +62,8 @@ type Options struct {
 	SlotMicros uint32
 	// SharedGroups is as in a Fleet.
 	SharedGroups uint8
+	// Packs turns on the storage nodes' setting of that name.
+	Packs bool
 	// NewEVM is needed if the workload has EVM chains.
 	NewEVM NewEVM
 }
@@ -218,6 +220,7 @@ func (b *run) load(ctx context.Context, l *load.Load, start time.Time) *record.R
 	l.Run(ctx, start)
 	if b.local != nil {
 		b.local.endLoad()
+		b.local.measureBytes(ctx)
 	}
 	b.fail(l.Drain(ctx, drainPatience))
 	drainEVM()

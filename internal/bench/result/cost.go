@@ -34,7 +34,11 @@ type Footprint struct {
 	RSSMB              float64 `json:"rss_mb"`
 	PSSMB              float64 `json:"pss_mb"`
 	StoredBytesPerByte float64 `json:"stored_bytes_per_byte"`
-	BusiestLoop        float64 `json:"busiest_loop"`
+	// These are measured only in a workload with archives, and in one with zones.
+	KeptBytesPerByte      float64 `json:"kept_bytes_per_byte,omitempty"`
+	CrossZoneBytesPerByte float64 `json:"cross_zone_bytes_per_byte,omitempty"`
+
+	BusiestLoop float64 `json:"busiest_loop"`
 
 	// These are for each submission.
 	Wakeups     float64 `json:"wakeups"`

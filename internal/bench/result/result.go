@@ -48,8 +48,9 @@ type Result struct {
 	Failures []string `json:"failures"`
 	Notes    []string `json:"notes"`
 
-	served     int // submissions with the right outcome
-	savedBytes int64
+	served      int // submissions with the right outcome
+	savedBytes  int64
+	savedByPage map[wire.Slot]int64
 }
 
 // Service is how fast a stretch of the load was served.
@@ -95,6 +96,7 @@ func (t *Tally) Summarize(last *record.Record, plan func(number uint64) *traffic
 	t.Bundles.sort()
 	r := &Result{
 		Name: t.workload.Name, Outcomes: t.Outcomes, ReadErrors: t.ReadErrors, SavedCount: t.Saved, savedBytes: t.SavedBytes,
+		savedByPage:        t.savedByPage,
 		MostSlotsToResolve: t.MostSlots, MostSlotsForBundle: t.MostSlotsForBundle,
 		Faults: []Fault{}, Failures: append([]string{}, t.missedBounds()...), Notes: []string{},
 	}

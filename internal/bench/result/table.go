@@ -88,6 +88,12 @@ func (c *Cost) writeCost(w io.Writer) {
 		f := c.Roles[role]
 		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte, f.BusiestLoop)
 	}
+	if c.KeptBytesPerByte+c.CrossZoneBytesPerByte > 0 {
+		fmt.Fprint(w, "\nfor each saved byte\tkept\tacross zones\n")
+		for _, role := range roles[:len(roles)-1] {
+			fmt.Fprintf(w, "  %s\t%.2f\t%.2f\n", role, c.Roles[role].KeptBytesPerByte, c.Roles[role].CrossZoneBytesPerByte)
+		}
+	}
 	fmt.Fprint(w, "\nfor each submission\tµs\twakeups\tpreemptions\tread calls\twrite calls\tallocations\tKB allocated"+
 		"\tlink messages\n")
 	for _, role := range roles {

@@ -19,10 +19,11 @@ type Tally struct {
 	MostSlots, MostSlotsForBundle wire.Slot
 	Watched                       []watched // only with a crowd
 
-	workload *workload.Workload
-	schedule workload.Schedule
-	held     []*record.Record
-	exposure exposure // known in the end
+	savedByPage map[wire.Slot]int64
+	workload    *workload.Workload
+	schedule    workload.Schedule
+	held        []*record.Record
+	exposure    exposure // known in the end
 }
 
 // NewTally returns one that has counted nothing.
@@ -78,8 +79,11 @@ func (t *Tally) submission(sheet *record.Record, s *record.Submission) {
 	if e.final != record.Never {
 		t.Cells.at(e.final).Served++
 	}
-	if _, saved := sheet.SavedAt(s); saved {
-		t.Saved++
+	if place, saved := sheet.SavedAt(s); saved {
+		if t.Saved++; t.savedByPage == nil {
+			t.savedByPage = map[wire.Slot]int64{}
+		}
+		t.savedByPage[pageOf(place.Slot)] += int64(s.Size)
 		t.SavedBytes += int64(s.Size)
 	}
 	if a := sheet.Resolved(s); a != nil {
