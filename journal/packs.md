@@ -1,7 +1,7 @@
 # History in certified packs
 
-**State.** `internal/pack` and `internal/wire/pack.go` have the format, the builder, the reader, the checks and the certificate's rule.
-No node uses them, and shards are archived as before. From [the protocol](#the-protocol) on, this page is a design that has not run.
+**State.** With `packs = true`, storage builds, certifies and repairs packs, deletes the shards that they cover, and serves, recovers and restores from them. The setting is off by default,
+since nobody but its author has tried to lose data. [What remains](#what-remains) lists the steps to turning it on.
 
 **Problem.** An earlier study measured release 0.5.0. It keeps each saved byte 3.6 times for ever, or 5.2 times if submissions are small.
 At the peak's 50 MB a second and list prices, the study put bytes at $930,000 in the first year, which is 25 times the processors.
@@ -15,7 +15,7 @@ with every shard. The archive is also where most losses were found, since dozens
 | sent across three zones | 4.9 | 3.0 | 2.5 |
 | bundles' p99 with packing and zones, against the plain peak | | 1.15 times | 1.05 times |
 
-## What is built
+## The format
 
 A **pack** is one storage group's history of a range of slots. Its first stream has the blocks with their votes, and each chain has a stream of
 its sections. Streams are cut into **frames** of 256 KiB, which are compressed one by one. An index at the end leads from a chain and a place to a frame.
@@ -29,8 +29,8 @@ One Merkle root covers every chunk.
 | check a chunk, for a read, an audit, a repair or an adoption | `CheckChunk` |
 | read | `Reader`, over `Stripes`, which rebuilds what a holder withholds or forges |
 | vouch | `Stripes.Verify` |
-| make a lost stripe again; change the rate or the group's size | `Stripes.Repair`; `Stripes.Recode` |
-| decide on a receipt; decide on a certificate | `CheckVouchers`; `CheckCertificate` |
+| make a lost stripe again | `Stripes.Repair`, or `Copier` |
+| decide on a receipt; decide on a certificate | `CheckVouchers`; `CheckPlace` and `CheckReceipts` |
 
 A valid section is kept as its bytes, and coding them again gives the ordered root, so installed clients can check it as they do today. An invalid one is kept as the
 shards that prove it so. A section of a batch that the admins have given up may be absent.
@@ -55,7 +55,7 @@ It also settles who chooses an invalid section's proof, and which quorum's votes
 Two risks remain. A lying builder can skip compression, or end a frame after every record, but no frame may be longer than its records. It could also craft a frame outside the standard that today's decoder
 takes and a later one refuses. The bytes would still be there for the older decoder, but read the library's changes for that before an upgrade. `testdata/format-1.pack` guards only honest frames.
 
-## Figures
+## The format's figures
 
 `go test ./internal/pack -run '^$' -bench Kept` packs the benchmark's own signed traffic, with 400 submissions in a slot on 40 chains. The blocks are made up, with real votes and a verdict for each leg of a bundle.
 Large submissions had 2,009 bytes on average, mostly random padding, and 257 MB in all. Small ones had 377, and 96 MB. Kept bytes include blocks, trees and certificates.
@@ -97,7 +97,6 @@ last hash. That has a test now.
 | option | why |
 |---|---|
 | Four builders that must make the same bytes | See above |
-| One builder for all zones, which was my first plan | By arithmetic, the eight stripes for other zones add 1.1 bytes across zones to the study's 2.8, where 3.0 is required. A builder in each zone compresses three times instead |
 | S2 | It is over twice as fast, and keeps only 0.4% or 3% more. I had expected a wider gap. But small submissions have no room for that, and it is one library's format, not a standard. If packing hurts the p99, take Zstandard's fastest level, which needs no new format |
 | Zstandard's better level | Twice the time, for under 0.4% |
 | Each stripe as one long piece of the body, as in the study's prototype | A frame then lies with one holder, where now it has up to five. But no parity can be made until the body's length is known, so the builder held the whole pack. Not built here. Count requests to a cold class before the format is released |
@@ -115,107 +114,72 @@ The study measured or weighed these:
 
 ## The protocol
 
+`internal/storage/packing` is a core of its own, and its first comment has the steps and the invariants. `storage/held.go` says what a node holds of each slot, and `storage/release.go` has the one function that deletes.
 Clocks decide only who tries what. Safety rests on signatures and on the log.
-
-### Ranges
-
-The ledger keeps `packed` for each group: the last slot of its ordered packs. The next range starts after it. It ends with the first page of 64 slots by whose end
-the group's sections and the blocks reach 256 MiB, or an hour of the log's time has passed. That follows from the log, so all nodes know the coming ranges, and can work on several at once.
-At the peak a range fills in five seconds, so they must. Vouchers refuse any other range, or a liar could make a pack of each slot. The ledger need not know this rule.
-
-### Builders, vouchers and signers
-
-1. The **builder** is a member that follows from the range's first slot. If no pack with vouchers appears, the next member tries too. Several packs of one range do no harm, since the log takes one.
-2. It gets the blocks from sequencers, rebuilds the sections as a repair does, and writes the stripes to its own disk. It asks its own zone first. It waits for a section that it cannot get, unless the batch was given up.
-   One member in each other zone builds too, from its zone's shards, with the first builder's votes and proofs of invalid sections. The same program then gives the same root, and no stripe crosses a zone.
-   If its root differs, as during an upgrade, it copies the first builder's stripes. So equal bytes save traffic, and nothing else depends on them.
-3. Each **voucher** copies `Needed` stripes from its zone's builder to its disk, checks the range, runs `Verify` with its own log's hash, and signs `VoucherDigest`. Builders do the same. It takes one more voucher than may lie, which is 4 of 12.
-   Before it copies, it refuses a pack that is longer than the range's blocks and sections can explain. It also refuses one that lacks a given-up section which it can rebuild. A builder whose pack is unsound loses its turn at once.
-4. Each **signer** runs `CheckVouchers`, and fetches its stripe and `Tree` from a voucher, in its own zone if it can. It checks each chunk, stores one file, reads all of it back through `CheckChunk`, and only then signs `ReceiptDigest`.
-   The file has the stripe, then the tree and the `wire.Pack`, and then the length of those two. Its name has the range and `Pack.ID`, so a name never gets other bytes. Without an archive it goes to the node's disk.
-5. Any node that has enough receipts sends the certificate to the sequencers, until it is ordered. Each holder then stores the certificate beside its stripe.
-
-The rate is part of what is signed. The builder chooses 7 of 12 unless a member has been silent for an hour, and then 6 of 12, by `Recode` if it has the body already. A signer gives a receipt for a lower rate
-only if it has itself seen that range go uncertified for so long, or a liar could double the bill. While fewer than 11 sign, the shards stay. Only a node that is short of room proposes or signs 5 or 4 of 12.
-A member that did not sign fetches its stripe later, by `Repair`.
-
-One liar can withhold its receipt from every pack, which costs a sixth more. `status` should name it, and the admins replace it. A signer should archive one candidate for each range and rate at a time,
-since a stripe of a pack that lost stays in the archive.
-
-### The log's rule
-
-Under version 6, a block's body may list certificates. `CheckCertificate` takes a pack only if it starts after `packed`, ends before this slot, has a stripe for each present member, and has
-`Signers` receipts by present members in the present era. As for batches, the block can keep just the pack and the signers' numbers, once the pool has checked the signatures. That needs the function split in two.
-The overview shows the pack, so storage learns of it as it learns of batches. Installed clients check slices by their digests, so first find a form that leaves their bytes alone, such as a topic of its own or a proof from the body.
 
 **Why it is safe.** The signers include an honest node, so more nodes vouched than may lie, so an honest node has verified the pack. Its stripes are then a codeword of exactly the ordered bytes.
 At least `Needed` plus the margin have signed, so after that many lies and losses `Needed` stripes remain. Ranges adjoin from slot 1, so there is no hole.
 
-### The one function that deletes
+**The log.** A block's body lists certificates with their signatures, so `ledger.Apply` checks them, and no proposal carries anything more. No slice shows them, so installed clients see nothing. Each names the slot that ordered
+the one before. A storage node asks the sequencers for the newest, and walks back through the blocks until it meets what it knows.
 
-`release(segment)` in `storage` is the only caller of `Log.Drop`. It deletes a sealed segment only if each batch in it is one of these, by final slots of the present era:
+**A slot is held as shards or as a stripe.** The index has the set of packed slots, which have no gaps and no debts. A slot can leave that set, and is then an ordinary gap. That one move covers both disasters, with the repair,
+the survey and the search for lost batches as they were:
 
-- never ordered, and past its last slot;
-- ordered at or before `packed`. If the batch was given up, the pack must have each section of which this node has a shard, or the segment stays.
+- A recovery may keep a pack's slots and lose its certificate. Nodes then get their shards back from those who still have stripes of it, and the range is packed anew.
+- More members may lack a pack than it bears. Whatever can still be read is then saved as shards, and the rest shows as lost batches.
 
-The index must be durable up to that slot first, and the node must hold the certificate. It waits an hour after the certificate's slot, or less if the disk is short, so that readers in flight finish. Nothing is rewritten, and no stripe is ever deleted.
-One component answers for each range whether it is held as shards, as a stripe, or not at all. Readiness, redundancy, repair and `fitness` all ask it.
+### What changed from the first design
 
-Sequencers drop a page by the same fact, once a group's pack covers it. Every group's packs have all the blocks, so any one group can restore the log.
+I had written the protocol down before any of it ran. Building it showed one hole, and several parts that were not needed.
 
-### Reads, audits and repairs
+| the design had | it has now | why |
+|---|---|---|
+| receipts that never expire | a receipt lives for 125 slots, and is renewed | **The hole.** A liar keeps a certificate to itself. Signers lose their disks one at a time, and each is ready again, since no ordered pack counts on it. The certificate is then ordered with too few stripes behind it, and the shards go |
+| ranges of 256 MiB or an hour | ranges of 1,024 slots, cut short only past 2 GiB | Every node had to read all blocks to know the coming ranges. Now it knows them by arithmetic. That makes 400 MB at the peak, and 1 MB in 4 minutes of an idle log |
+| shards that wait an hour | the archive's `keep` | A reader that finds no shard is answered from the pack, so the wait was only for speed, which `keep` already buys |
+| given-up sections in a pack if anyone can rebuild them | always left out, and their slots never count as packed | No builder waits for them, no voucher judges the attempt, and nodes keep whatever they have |
+| signers that judge a lower rate; `Recode`; 5 and 4 of 12 on full disks | the builder picks 7 or 6 of 12, and builds anew | A lying builder then wastes a sixth of its own packs, which is less than a lying signer can. A full disk archives shards as before |
+| special reads of old stripes after a recovery | any stripe on the shelf is served | Askers check what they get against the log, so a pack needs no certificate to be read |
+| listings of names and sizes, and audits by peers | one check, of the tree and one chunk | The tree ends the file, so that check finds a short one too. A peer's audit cannot tell storing from fetching, and nothing acted on it |
 
-A request for shards of a packed slot is answered from the pack: the node reads the section, codes it again, and returns the shards that were asked for. So executors and installed clients need no change. That has each asked node read the same frame, so
-a gateway should instead ask one node for a page's whole sections. `Source` blocks, so a core cannot ask its peers from inside one. It runs the read in a `Work` over the chunks that it has. Its source notes each address that it lacks, and the core fetches those and tries again.
+**Wrong guesses.** In place of expiring receipts, I first meant a node to delete its shards once it held its own stripe, whatever the others held. But then three nodes may have only shards and six only stripes,
+and neither is enough. Counting the peers' word fails too, since three liars can deny their stripes for ever.
 
-Each node checks 500 random chunks of its own stripes a day, and compares names and sizes. That finds a loss of 1% within a day, 99 times in 100. A lone rotten chunk may stay unfound, and costs only its own row one fault of the margin.
-Peers audit each other in the same way. An audit shows that a node can produce a chunk, not that it stores it. A node mends a file by `Repair`, under a new name if the archive locks its objects.
+A receipt first lived as long as a batch. When two seeds missed the bound on recovery in a slow log, I blamed the wait for those, which peers cannot close as they close batches, and shortened it. The one that I then traced had
+another cause, which has nothing to do with packs: two emptied nodes each wait for the other to close.
 
-### Recoveries
+### Tests
 
-A certificate is ordered after its pack's last slot. So a recovery may lose the certificate when the shards are gone already, and may end inside the pack.
+- **The simulator** has packs in a range of its seeds, also with disasters, lost batches and three zones. Its plotters forge packs in four ways, and all vouch and sign for them. An honest node is held to its word each second:
+  it has each stripe that it signed for, and its shards of every unpacked slot. Each run ends by cutting off as many nodes as the margin, and reading every saved submission back.
+- **`plant/packs.toml`** has a bug for each rule.
+- **`storage/packing`** runs real sequencers and storage nodes with packs of several rows, which the simulator's small traffic never makes.
+- **`scripts/recovery/run packs-`** loses five of twelve archives twice, and restores a whole network from seven. With `WEED` set, the archives are buckets of a real S3 server.
 
-- The survey lists each archive's packs, with their certificates. Their blocks and votes are evidence of the log like any sequencer's, so usually the plan can keep the whole pack. Seven archives restore the log up to the last pack.
-- `packed` goes back with the ledger. Ranges past it are packed again, with the old stripes as the source in place of shards. `Reader.Section` checks each section against the kept log, so the old pack needs no trust.
-- If the whole pack was kept, its `LastBlock` is in the log, and it needs only new vouchers and receipts. If the recovery ends inside it, a new pack takes its kept slots. A test does that by hand.
-- Until then the old pack is the only copy. So nodes go on serving, auditing and repairing any stripe that they have signed for, in whatever era, until an ordered pack covers its kept slots.
-- Receipts name the era, so a certificate of the lost log cannot be ordered.
+## What remains
 
-### Old archives
+Before packs are the default:
 
-Old history is packed from slot 1 by the same path, since builders read through today's code. Packs adjoin, so new history waits behind the old, and is archived as shards until packing has caught up.
-That path can therefore go only in a later release, or once unpacked shards can wait on the disks. The reader of old archives stays for good. No program deletes a file of an old archive unless its operator asks, and `packed` covers every batch in it.
+1. **Somebody else tries to lose data.** The likeliest places are a recovery beside a release in flight, a broken pack beside a new index, and old archives' pages beside packed slots.
+2. **Open and pack each release's fixture.** Only today's archives have been packed.
+3. **`status` and the guard on upgrades** still count four holders for a group that is out of use, and for a zone's loss. `status` does not name a member that withholds receipts.
+4. **A group of one node** makes no pack, since a builder does not ask itself for shards. Nor does a log with `lost_slots`, since packs adjoin and need their blocks.
+5. **A sequencer that lies can pad a block's proof** with true descendants, which a builder then keeps.
+6. **The catalog is in memory,** at 120 bytes a pack, and a start reads all of it. A year at 100 slots a second has 3 million. The index has the same list, so reads could go there. A new disk reads one block for each pack.
+7. **Stripes on a disk stay there** once the node gets an archive. Chunks are read one at a time, so count the requests before a cold class is recommended.
 
-### Changes of members
+Then, with paths under `internal/`:
 
-- A certificate in flight loses the receipt of a replaced member, and needs the successor's. One for a group that has since grown needs `Recode`.
-- An ordered pack keeps its coding, and stripe i belongs to position i for good. Members that joined later hold no stripe of it.
-- A successor adopts its predecessor's bucket, which needs no trust, since every chunk is checked. It is ready once names, sizes and a sample pass. Otherwise it repairs.
-- `fitness.Rebuild` and `SureRebuild` must count stripes: 7 and 10 fit others in a group of 12, in place of 4 and 7. Count by the highest `Needed` among the group's packs, and only members that hold their stripes.
+| step | touches | deletes |
+|---|---|---|
+| Turn packs on, and add the operator's command for old files | `node/archive.go`, `layout`, `cli`; the manual's pages on archives, faults and recovery; the changelog | the setting. Once shards may wait on the disks: `storage/turns.go`, `fold.go`, `sweep.go` and `archive_need.go`. `pages.go`, `adopt.go`, `salvage.go` and `twins.go` shrink to one reader of old archives |
+| Serve old blocks from packs, so that sequencers keep no archive. The walk back through the blocks then needs them from packs too, as does a builder after a recovery | `sequencer/store.go`, `history.go` and `pagefetch.go`; `storage/packing/read.go` | the archive's part of `sequencer/scrub.go` and `inherited.go` |
+| Archive outcomes once, in files of fixed ranges that are named by their content | `executor/history` | `executor/history/move.go` and `salvage.go`. No log then archives, so `disklog/archiver.go`, `move.go`, `doubts.go`, `round.go`, `scrub.go`, `standin.go`, `succession.go`, `takeup.go` and `twins.go` go, and the writing half of `catalog.go` |
+| Feed each zone's executors from its own shards | `gateway/batching`, `storage/intake.go`, `node/pairing.go`, a new `wire/message_zones.go` | |
+| Keep packing within zones | `retrieval/sources.go`; `shouldVouch` and `source` in `storage/packing` | |
 
-## The remaining steps
-
-Paths are under `internal/`. The lists of what goes come from the files' own comments, and no deletion was tried. Until step 8 passes, nothing is deleted and shards are archived as today.
-
-| | step | touches | deletes |
-|---|---|---|---|
-| 1 | Order certificates under version 6 | `wire/block.go`, `wire/slot.go`, `ledger/rules.go`, `ledger/state.go`, `sequencer/pool`, `pack/certificate.go`, the pinned sums | |
-| 2 | Keep stripes: the file, its name, reading back, serving chunks | new `storage/stripes.go` and `wire/message_packs.go`; `wire/message_kinds.go`, `node/pairing.go` | |
-| 3 | Ranges, building, vouching and signing, as a core of their own | new `storage/packing`; `storage/storage.go`, `storage/metrics.go`, `retrieval` | |
-| 4 | Read from packs, and time a page of old history against today's | `storage/serve.go`, `retrieval/fetcher.go`, `audit` | |
-| 5 | Say what is held; sample, repair and adopt; guard replacements | new `storage/held.go`; `storage/ready.go`, `storage/repair.go`, `storage/backfill.go`, `fitness/fitness.go`, `health` | |
-| 6 | Recover and restore from packs | `recovery/survey.go`, `recovery/plan.go`, `recovery/batches.go`, `backup/restore.go`, `storage/era.go`, `storage/extend.go`, `sequencer/backfill.go` | |
-| 7 | Write `release`, and turn it on only in tests | new `storage/release.go`; `storage/settle.go`, `storage/index.go` | |
-| 8 | Try to lose data, as below | `simulate`, `simulate/plant`, `fixture`, and `scripts/recovery` at the root | |
-| 9 | Turn packs on, stop archiving shards, and add the operator's command for old files | `storage/upkeep.go`, `storage/archive.go`, `cli`, `layout`; the manual's pages on archives, faults and recovery; the changelog | compaction in `storage/upkeep.go`; `storage/turns.go`, `storage/fold.go`, `storage/sweep.go`, `storage/archive_need.go`. `storage/pages.go`, `adopt.go`, `salvage.go` and `twins.go` shrink to one reader of old archives |
-| 10 | Serve old blocks from packs | `sequencer/store.go`, `sequencer/history.go`, `sequencer/pagefetch.go` | the archive's part of `sequencer/scrub.go` and `sequencer/inherited.go` |
-| 11 | Archive outcomes once, in files of fixed ranges that are named by their content | `executor/history` | `executor/history/move.go` and `salvage.go`. No log then archives, so `disklog/archiver.go`, `move.go`, `doubts.go`, `round.go`, `scrub.go`, `standin.go`, `succession.go`, `takeup.go` and `twins.go` go, and the writing half of `catalog.go`. The guard in `sharing.go` moves to stripes |
-| 12 | Feed each zone's executors from its own shards. This needs no other step | `gateway/batching`, `storage/intake.go`, `node/pairing.go`, a new `wire/message_zones.go` | |
-| 13 | Measure the table at the top on real processes, and put the bill with its method in the manual | `bench`, and `workloads` at the root | |
-
-Step 8 needs, in the simulator: lying builders, vouchers and signers, invalid sections, wipes, rot, a crash at each step, a recovery that loses a certificate or ends inside a pack, and changes of members. Each rule gets a planted bug.
-On real processes with a real S3 server, empty five of twelve archives, and read every saved submission back. Open and pack each release's fixture. Then somebody who did not write it tries to lose data.
-
-In step 12, a zone's four storage nodes already receive one whole copy. They pass their shards to their zone's gateway, which decodes and pushes. Pushes stay hints, and a direct push takes over when a zone lacks a receipt.
-The study's prototype cut 4.8 bytes across zones to 2.8, for about one more core. That leaves only 0.2 for packing, which is why each zone builds its own copy. Votes, proofs and the blocks for each zone
-must fit in it. Nobody has measured that.
+In the fourth, a zone's four storage nodes already receive one whole copy. They pass their shards to their zone's gateway, which decodes and pushes. Pushes stay hints, and a direct push takes over when a zone lacks a receipt.
+The study's prototype cut 4.8 bytes across zones to 2.8, for about one more core. That leaves only 0.2 for packing, which knows no zones yet. If the builder read its own zone's shards, and its zone vouched, the eight stripes for
+the other zones would still add 1.1. So one member in each other zone must build too, from its zone's shards, with the first builder's votes and proofs of invalid sections. The same program then gives the same root,
+and no stripe crosses a zone. If its root differs, it copies as now.
