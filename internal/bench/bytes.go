@@ -37,7 +37,7 @@ func (l *localRun) archiveOf(node *localnet.Node) string {
 // configure gives the nodes their archives, from which they keep nothing back, and has storage make packs.
 func (l *localRun) configure() error {
 	for _, node := range l.net.Nodes {
-		if node.ID.Role == wire.RoleGateway || !(l.workload.Archive || l.Packs) {
+		if node.ID.Role == wire.RoleGateway || (!l.workload.Archive && !l.Packs) {
 			continue
 		}
 		if node.Settings.Packs = l.Packs && node.ID.Role == wire.RoleStorage; l.workload.Archive {
