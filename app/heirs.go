@@ -24,6 +24,19 @@ func countRetirements(ctx *Context, _ None) (uint64, error) {
 	return count, nil
 }
 
+// GuardInheritance lets a check refuse the calls by which the chain's owner names accounts' keys. It is for a program whose users must
+// not have to trust that owner: unlike an upgrade, such a call is one that any observer runs.
+func (a *Application) GuardInheritance(check func(*View) error) {
+	from := a.noteRunning(check)
+	delete(a.calls, authority.Inherit)
+	declare(from, a.calls, &new(Description).Calls, authority.Inherit, "", func(ctx *Context, b authority.Bequest) (None, error) {
+		if err := check(&ctx.View); err != nil {
+			return None{}, err
+		}
+		return takeBequest(ctx, b)
+	})
+}
+
 // takeBequest is the call authority.Inherit. The host has seen that the chain's owner has signed it.
 //
 // On a closed chain nobody has changed keys yet, so it replaces what an unfinished list has left. On an open one it passes over

@@ -23,11 +23,16 @@ A final header proves the order of slots, and has no state root. So a light clie
 - **That an observer runs every call.** One that starts late takes a snapshot and old history on the executors' word. Two lying executors could then have fooled each warden that restarted with an empty folder. `observe --only-log` takes neither.
 - **That the bank's events say who pays.** `asset_send` names only the payee, and an outcome's signer may be a further key or an errand's courier. The port emits `flow` with the payer.
 - **That the books could see who owns an account.** A change of keys has no event. So wardens read the wallets' keys after each signature, and call `review_exit` for those that have lost their accounts.
+- **That a chain's owner can act only by an upgrade or a checkpoint,** which stop the observers. `_inherit` is a call like any other, and names the keys of any account that has never changed them. On real processes the owner's one key took a wallet's
+  account and withdrew all of it. Five wardens signed, the guardian agreed, and the contract paid. The port now refuses that call after its first entry, takes only a warden's own key, and lets no key act for its issuer.
+  Having the books refuse such a history would have let one mistaken `chain inherit` end the port. Refusing all inheritance would give a stolen first key its account back.
+- **That withdrawals cost something.** Calls are free, and every statement and every watcher's memory has all withdrawals so far. By arithmetic, $100 in withdrawals of one unit is 100 million leaves, or a file of over 20 GB for each statement, for good.
+  A withdrawal now needs a millionth of the cap, so a million leaves cost a day's cap or a million claims. Exits of dust are bounded only by the chain's limit on state.
 
 ## What the tests cover
 
-On real processes with Anvil: a reorganization, two wardens on a node that shows false deposits, killed wardens and executors, a halt after which the leaves alone pay everybody and leave 0, stolen keys with and without the guardian, and a viem wallet
+On real processes with Anvil: a reorganization, two wardens on a node that shows false deposits, killed wardens and executors, a halt after which the leaves alone pay everybody and leave 0, stolen keys with and without the guardian, a `restate` with new wardens and a lower cap through the timelock, a recovery from a backup that loses a paid withdrawal, and a viem wallet
 that trades on an exchange. Forge fuzzes that no leaf is paid twice and that the cap holds over any time.
 
-The test of a recovery puts the whole network back to a copy of its folder, and empties the watchers' observers. A real recovery would make it wait out the submissions' lifetime. Nothing has run on go-ethereum's development node, on a public network, or
+Nothing has run on go-ethereum's development node, on a public network, or
 with a full pool of transactions, so the raising of fees is untested. A recovery's plan does not yet warn that a port exists.

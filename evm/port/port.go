@@ -41,6 +41,7 @@ var (
 	ErrClosed    = app.NewError("port_closed", "the port's contract has been closed, and pays its exits on Ethereum")
 	ErrNotWarden = app.NewError("not_warden", "only a warden may do this")
 	ErrOverCap   = app.NewError("over_daily_cap", "a withdrawal may not be larger than its token's daily cap")
+	ErrTooSmall  = app.NewError("withdrawal_too_small", "a withdrawal needs a millionth of its token's daily cap")
 )
 
 // Setting is "app" in the genesis data.
@@ -79,6 +80,7 @@ var (
 // New returns the application.
 func New() *app.Application {
 	a := bank.New(Name, 1, bank.Extension{Genesis: load, AllowAssets: allowAssets})
+	a.GuardInheritance(checkUnused)
 	app.Call(a, CallWithdraw, "Burns an asset, for its token to be paid on Ethereum.", withdraw)
 	app.Call(a, CallSetExit, "Names the address that gets the signer's holdings if the port is closed.", setExit)
 	app.Call(a, CallReview, "Keeps a wallet that no longer owns its account from being that account's exit.", review)
@@ -116,9 +118,19 @@ func isQuorum(wardens []Address, threshold uint64) bool {
 	return len(wardens) <= maxWardens && threshold <= uint64(len(wardens)) && 2*threshold > uint64(len(wardens))
 }
 
+// checkUnused keeps the chain's owner from naming itself as the key of an account that has money. No watcher would object to that.
+func checkUnused(view *app.View) error {
+	if count, _ := taken.Get(view, app.None{}); count > 0 {
+		return app.ErrNotAuthorized.Withf("a port inherits keys only before it takes its first entry")
+	}
+	return nil
+}
+
 // allowAssets also names the payer of a flow. The bank's events leave that out, and an outcome's signer may be a further key or a courier.
 func allowAssets(ctx *app.Context, call string) error {
-	if call == bank.CallAssetSend || call == bank.CallAssetReceive {
+	if ctx.Signer() == issuer { // it may have inherited a key
+		return bank.ErrNotIssuer
+	} else if call == bank.CallAssetSend || call == bank.CallAssetReceive {
 		ctx.Emit(EventFlow, bank.Holder{Account: ctx.Signer()})
 	}
 	return checkOpen(&ctx.View)
@@ -141,6 +153,10 @@ type Withdrawal struct {
 	Tip    uint64     `json:"tip,omitempty" doc:"is taken too, for whoever pays the gas there"`
 }
 
+// withdrawalsPerCap bounds how many withdrawals a day's cap can be cut into. Calls are free, and each watcher keeps every withdrawal
+// for good, so dust for a few dollars would otherwise end the statements.
+const withdrawalsPerCap = 1_000_000
+
 func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	s, _ := setting.Get(ctx, app.None{})
 	listing, listed := listings.Get(ctx, w.Asset)
@@ -153,6 +169,8 @@ func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 		return app.None{}, app.ErrBadArguments.Withf("a withdrawal needs an amount, and an address that is neither the port's nor the token's")
 	case w.Amount > listing.Cap || w.Tip > listing.Cap-w.Amount:
 		return app.None{}, ErrOverCap.Withf("a withdrawal of %s may have at most %d, with its tip", w.Asset, listing.Cap)
+	case w.Amount+w.Tip < listing.Cap/withdrawalsPerCap:
+		return app.None{}, ErrTooSmall.Withf("a withdrawal of %s needs at least %d, with its tip", w.Asset, listing.Cap/withdrawalsPerCap)
 	}
 	ctx.Emit(EventWithdraw, w)
 	return app.None{}, w.Asset.Redeem(ctx, w.Amount+w.Tip)

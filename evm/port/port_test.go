@@ -1,8 +1,10 @@
 package port_test
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/books"
 	"harborline.example/harborline/evm/port/ethereum"
+	"harborline.example/harborline/internal/authority"
 )
 
 const usdc, dailyCap = bank.Asset("usdc@1"), 1_000_000
@@ -38,27 +41,37 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
+	w := newEmptyWorld(t)
+	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: dailyCap})
+	w.state()
+	return w
+}
+
+// newEmptyWorld has a port that has taken no entry.
+func newEmptyWorld(t *testing.T) *world {
 	w := &world{Network: apptest.New(t), t: t, books: books.New(), next: 1, now: apptest.Start}
 	data, err := json.Marshal(map[string]any{"version": 1, "app": port.Setting{
 		EthereumID: 1, Contract: contract, Wardens: wardens, Threshold: 5, PauseSeconds: 6 * 3600,
 	}})
 	require.NoError(t, err)
 	w.port, w.other = w.Add("port", port.New(), data), w.Add("other", payments.New(), []byte(`{"version":1}`))
-	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: dailyCap})
-	w.state()
 	return w
 }
 
 // submit takes the port's leg first.
 func (w *world) submit(legs ...apptest.Leg) *apptest.Outcome {
 	o := w.Run(w.Discover(apptest.Bundle{Legs: legs}))
+	w.apply(o)
+	return o
+}
+
+func (w *world) apply(o *apptest.Outcome) {
 	if w.ids++; o.Err == nil {
 		require.NoError(w.t, w.books.Apply(common.Hash{1, byte(w.ids >> 8), byte(w.ids)}, o.Legs[0].Events, func() (err error) {
 			w.sheet, err = w.books.Sheet()
 			return err
 		}))
 	}
-	return o
 }
 
 func (w *world) witness(by []port.Address, from uint64, entries ...port.Entry) {
@@ -271,4 +284,79 @@ func TestAMistypedAddressIsRefused(t *testing.T) {
 	require.NoError(t, a.UnmarshalText([]byte("0x70997970c51812dc3a010c7d01b50e0d17dc79c8")))
 	require.ErrorContains(t, a.UnmarshalText([]byte("0x70997970C51812dc3A010C7d01b50e0d17dc79C9")), "checksum")
 	require.ErrorContains(t, a.UnmarshalText([]byte("70997970c51812dc3a010c7d01b50e0d17dc79c8")), "0x and 40")
+}
+
+func (w *world) inherit(account, key app.Account) *apptest.Outcome {
+	bequest := authority.Bequest{Total: 1, Heirs: []authority.Heirs{{Account: account, Owners: []app.Account{key}}}}
+	return w.submit(w.port.Call(app.Account{}, authority.Inherit, bequest)) // in tests that is the chain's owner
+}
+
+func TestTheChainsOwnerCannotNameTheKeysOfAPortThatIsInUse(t *testing.T) {
+	w, thief := newWorld(t), apptest.Account("thief")
+	w.enter(deposit(ann.Account(), 100))
+	w.inherit(ann.Account(), thief).MustFail(app.ErrNotAuthorized)
+	w.submit(w.port.Call(thief, port.CallWithdraw, port.Withdrawal{Asset: usdc, Amount: 100, To: bob}).For(ann.Account())).MustFail(app.ErrNotAuthorized)
+}
+
+func TestInheritedKeysActNeitherAsWardensNorAsTheIssuer(t *testing.T) {
+	w, thief := newEmptyWorld(t), apptest.Account("thief")
+	issuer := app.Account(sha256.Sum256([]byte("harborline/port/issuer/1")))
+	for _, account := range []app.Account{wardens[6].Account(), issuer, ann.Account()} {
+		w.inherit(account, thief).MustCommit()
+	}
+	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: dailyCap})
+	w.state()
+	require.Equal(t, issuer, apptest.Query[bank.Supply](w.port, bank.QueryAssetSupply, bank.SupplyQuestion{Asset: usdc}).Issuer)
+	testimony := port.Testimony{From: w.next, Entries: []port.Entry{deposit(thief, 1)}}
+	w.submit(w.port.Call(thief, port.CallWitness, testimony).For(wardens[6].Account())).MustFail(port.ErrNotWarden)
+	w.submit(w.port.Call(thief, bank.CallAssetMint, bank.Mint{Asset: usdc, To: thief, Amount: 1}).For(issuer)).MustFail(bank.ErrNotIssuer)
+	w.submit(w.port.Call(thief, bank.CallAssetFreeze, bank.Freeze{Asset: usdc, Account: bob.Account()}).For(issuer)).MustFail(bank.ErrNotIssuer)
+}
+
+// Calls are free, and every statement has every withdrawal so far.
+func TestDustCannotFillTheStatements(t *testing.T) {
+	w := newWorld(t)
+	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: 500_000_000_000}, deposit(ann.Account(), 1_000_000))
+	w.withdraw(ann.Account(), 1, 0).MustFail(port.ErrTooSmall)
+	w.withdraw(ann.Account(), 499_998, 1).MustFail(port.ErrTooSmall)
+	w.withdraw(ann.Account(), 499_999, 1).MustCommit()
+}
+
+func TestTheBooksFollowOpenAmountsAndErrands(t *testing.T) {
+	w := newWorld(t)
+	home := bank.New("home", 1, bank.Extension{})
+	party := app.PartyAccount(3, "fund")
+	out := bank.AssetFlow{Asset: usdc, Send: []bank.Remittance{{Chain: w.other.ID, Amount: 30}}}
+	in := bank.AssetFlow{Asset: usdc, Receive: []bank.Remittance{{Chain: w.port.ID, Amount: 30}}}
+	app.Call(home, "pay", "", func(ctx *app.Context, _ app.None) (app.None, error) {
+		leg := app.On(w.port.ID, bank.CallAssetSend, out).Then(port.CallWithdraw, port.Withdrawal{Asset: usdc, Amount: 20, To: bob})
+		return app.None{}, ctx.PlaceErrand(app.Errand{Party: "fund", Within: time.Minute, Legs: []app.ErrandLeg{leg, app.On(w.other.ID, bank.CallAssetReceive, in)}})
+	})
+	fund := w.Add("home", home, []byte(`{"version":1}`))
+	w.enter(deposit(party, 100), deposit(ann.Account(), 7))
+	w.Submit(fund.Call(bob.Account(), "pay", app.None{})).MustCommit()
+	for _, o := range w.Carry() {
+		o.MustCommit()
+		o.Legs = slices.DeleteFunc(o.Legs, func(leg apptest.LegOutcome) bool { // only the port's leg withdraws
+			return !slices.ContainsFunc(leg.Events, func(e app.Event) bool { return e.Name == port.EventWithdraw })
+		})
+		w.apply(o)
+	}
+	for range 2 { // the second sends nothing
+		o := w.Run(w.Discover(apptest.Bundle{Amounts: []app.OpenAmount{{Name: "all", Setter: w.port.ID, Max: 50}}, Legs: []apptest.Leg{
+			w.port.Call(ann.Account(), bank.CallAssetSend, bank.AssetFlow{Asset: usdc, Send: []bank.Remittance{{Chain: w.other.ID, Open: "all", All: true}}}),
+			w.other.Call(ann.Account(), bank.CallAssetReceive, bank.AssetFlow{Asset: usdc, Receive: []bank.Remittance{{Chain: w.port.ID, Open: "all"}}}),
+		}}))
+		o.MustCommit()
+		w.apply(o)
+	}
+	o := w.Run(w.Discover(apptest.Bundle{Amounts: []app.OpenAmount{{Name: "all", Setter: w.other.ID, Max: 20}}, Legs: []apptest.Leg{
+		w.port.Call(ann.Account(), bank.CallAssetReceive, bank.AssetFlow{Asset: usdc, Receive: []bank.Remittance{{Chain: w.other.ID, Open: "all"}}}),
+		w.other.Call(ann.Account(), bank.CallAssetSend, bank.AssetFlow{Asset: usdc, Send: []bank.Remittance{{Chain: w.port.ID, Open: "all", All: true}}}),
+	}}))
+	o.MustCommit()
+	w.apply(o)
+	sheet := w.state()
+	require.Equal(t, []ethereum.Leaf{{Token: token, Amount: 80}, {Token: token, To: ann, Amount: 7}}, sheet.Exits)
+	require.Len(t, sheet.Withdrawals, 1)
 }

@@ -65,9 +65,10 @@ func (e *Entry) digest() [sha256.Size]byte {
 	return sha256.Sum256(append(b, e.Symbol...))
 }
 
+// signingWarden takes only a warden's own key, since the chain's owner can name others for its account.
 func signingWarden(ctx *app.Context, s *Setting) (Address, error) {
 	warden, isWallet := WalletOf(ctx.Signer())
-	if !isWallet || !slices.Contains(s.Wardens, warden) {
+	if !isWallet || ctx.Key() != ctx.Signer() || !slices.Contains(s.Wardens, warden) {
 		return warden, ErrNotWarden
 	}
 	return warden, nil

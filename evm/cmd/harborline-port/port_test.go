@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -37,7 +39,7 @@ func TestTheContractCoversThePortThroughFaultsAndPaysAllAfterAHalt(t *testing.T)
 	}
 	r.watch("relay", "relay", 0, "--least-tip", "0")
 	for range 20 {
-		r.deposit(lying, 5, 1_000_000)
+		r.deposit(lying, 5, 1000)
 	}
 	r.mine(lying, 5)
 	r.open()
@@ -174,7 +176,28 @@ func TestStolenKeysAreVetoedOrTakeOnlyTheCap(t *testing.T) {
 	require.EqualValues(t, rigCap, r.tokens(loot.To))
 }
 
-// The whole network goes back to a copy of its folder, which leaves the port's history as a recovery that loses slots would.
+// recoverFrom loses the network's own nodes, and brings them back from a backup. The port's executors go back by themselves.
+func (r *rig) recoverFrom(backup string) {
+	harborline := r.path("harborline")
+	r.signal(syscall.SIGTERM, "port", "network")
+	nodes, err := os.ReadDir(filepath.Join(backup, "nodes"))
+	require.NoError(r, err)
+	for _, node := range nodes {
+		folder := r.path("net/nodes/" + node.Name())
+		require.NoError(r, os.RemoveAll(folder))
+		r.run(harborline, "restore", "--real", filepath.Join(backup, "nodes", node.Name()), folder)
+	}
+	r.start("network")
+	r.until("the admin has begun an era", func() bool {
+		plan, _ := r.command(harborline, "recover").CombinedOutput() // it fails until enough nodes answer
+		end := regexp.MustCompile(`--lose-after (\d+)`).FindSubmatch(plan)
+		return end != nil && r.command(harborline, "recover", "--lose-after", string(end[1]), "--key", "ana").Run() == nil
+	})
+	r.until("the network runs", func() bool { return r.command(harborline, "read", "payments", "balance", "account=ana").Run() == nil })
+	r.start("port")
+}
+
+// Two wardens run on through the recovery, two start again after it, and one has lost its observer's folder.
 func TestAHistoryThatLacksAPaidWithdrawalStopsEveryWarden(t *testing.T) {
 	r := newRig(t)
 	wardens := wardenNames(6)
@@ -185,17 +208,10 @@ func TestAHistoryThatLacksAPaidWithdrawalStopsEveryWarden(t *testing.T) {
 	r.open()
 	r.deposit(r.contract, 1, 1000)
 	r.tickUntil("it is minted", func() bool { return r.holding(1) == 1000 })
-	restart := func(meanwhile func()) {
-		r.signal(syscall.SIGTERM, "port", "network")
-		meanwhile()
-		r.start("network")
-		r.until("the network runs", func() bool {
-			return r.command(r.path("harborline"), "read", "payments", "balance", "account=alice").Run() == nil
-		})
-		r.start("port")
-	}
-	restart(func() { r.run("cp", "-a", r.path("net"), r.path("copy")) })
-	require.EqualValues(t, 1000, r.holding(1))
+	r.until("the backup is whole", func() bool {
+		require.NoError(t, os.RemoveAll(r.path("backup")))
+		return r.command(r.path("harborline"), "backup", r.path("net"), r.path("backup")).Run() == nil
+	})
 	outcome, err := r.withdraw(1, 400)
 	require.NoError(t, err)
 	next := read[uint64](r, "nextNumber")
@@ -209,15 +225,10 @@ func TestAHistoryThatLacksAPaidWithdrawalStopsEveryWarden(t *testing.T) {
 	r.pay("claim", outcome.ID.String(), "relay")
 	require.EqualValues(t, 400, r.tokens(ethereum.AddressOf(user(1))))
 
-	r.kill(wardens[:5]...)
-	restart(func() {
-		require.NoError(t, os.RemoveAll(r.path("net")))
-		require.NoError(t, os.Rename(r.path("copy"), r.path("net")))
-	})
-	for _, name := range append(wardens[:5:5], "relay") {
-		require.NoError(t, os.RemoveAll(r.path(name+"/observer")))
-	}
-	for _, name := range wardens[:5] {
+	r.kill(wardens[2:5]...)
+	r.recoverFrom(r.path("backup"))
+	require.NoError(t, os.RemoveAll(r.path(wardens[4]+"/observer")))
+	for _, name := range wardens[2:5] {
 		r.start(name)
 	}
 	for _, name := range wardens[:5] {

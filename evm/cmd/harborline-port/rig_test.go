@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"encoding/json"
 	"fmt"
@@ -36,7 +37,7 @@ const (
 	// patience only ends a test that has failed.
 	patience = 4 * time.Minute
 	// rigDelay is never waited for: the tests move Ethereum's clock.
-	rigDelay, rigCap = 3600, 1_000_000_000
+	rigDelay, rigCap = 3600, 1_000_000
 	unit             = 1_000_000_000_000
 )
 
@@ -73,7 +74,8 @@ func newRig(t *testing.T) *rig {
 	})
 	r.run("go", "build", "-C", "../../..", "-o", r.dir, "./cmd/harborline")
 	r.run("go", "build", "-o", r.dir, ".")
-	r.start("network", r.path("harborline"), "up", "--port", fmt.Sprint(r.firstPort), "--shared", "all")
+	r.makeNetwork()
+	r.start("network", r.path("harborline"), "start", r.path("net"))
 	r.until("the network runs", func() bool { return r.command(r.path("harborline"), "status").Run() == nil })
 
 	for i := range localWardens {
@@ -83,9 +85,36 @@ func newRig(t *testing.T) *rig {
 	r.writeKey("relay", relayer.Private())
 	r.writeKey("payer", devkeys.Accounts()[6].Private())
 	r.contract = r.deploy("anvil", 0)
-	r.start("port", r.path("harborline"), "chain", "run", "port", "--program", r.path("harborline-port"), "--data", r.path("anvil.json"))
+	r.start("port", r.path("harborline"), "chain", "run", "port", "--program", r.path("harborline-port"), "--data", r.path("anvil.json"), "--key", "ana")
 	r.until("the port runs", func() bool { return r.command(r.path("harborline"), "read", "port", "port").Run() == nil })
 	return r
+}
+
+// anaSeed is that of the network's admin, who also owns the port's chain.
+var anaSeed = client.Seed{1}
+
+// makeNetwork gives submissions a short lifetime, since a recovery that loses slots waits for as long.
+func (r *rig) makeNetwork() {
+	seed, _ := anaSeed.MarshalText() // it cannot fail
+	importing := r.command(r.path("harborline"), "keys", "import", "ana")
+	importing.Stdin = bytes.NewReader(seed)
+	require.NoError(r, importing.Run())
+	hosts := func(count int) string { return strings.Repeat(`"127.0.0.1", `, count) }
+	require.NoError(r, os.WriteFile(r.path("topology.toml"), fmt.Appendf(nil, `name = "test"
+first_port = %d
+lifetime_seconds = 60
+admins = [%q]
+gateways = [%s]
+sequencers = [%s]
+storage = [%[4]s]
+[[chain]]
+name = "payments"
+app = "payments"
+accounts = [%[2]q]
+balance = 1
+executors = [%[5]s]
+`, r.firstPort, client.NewKey(anaSeed).Public(), hosts(1), hosts(4), hosts(3)), 0o600))
+	r.run(r.path("harborline"), "init", r.path("topology.toml"), r.path("net"))
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.dir, name) }
@@ -94,7 +123,7 @@ func (r *rig) url(node int) string { return fmt.Sprint("http://127.0.0.1:", r.fi
 
 func (r *rig) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(program, args...)
-	cmd.Env = append(os.Environ(), "HARBORLINE_DIR="+r.path("net"), "HARBORLINE_GENESIS=", "HARBORLINE_KEYS="+r.path("keys"))
+	cmd.Env = append(os.Environ(), "HARBORLINE_DIR="+r.path("net"), "HARBORLINE_GENESIS=", "HARBORLINE_KEYS="+r.path("keys"), "HARBORLINE_PASSPHRASE=test")
 	return cmd
 }
 
