@@ -50,6 +50,11 @@ func TestOnlyRootCanLetAGroupReadAKey(t *testing.T) {
 	nodes, _, err := create(t, topology)
 	require.NoError(t, err)
 	key := filepath.Join(nodes, "sequencer-0", "node.key")
+	for _, mode := range []os.FileMode{0o644, 0o604, 0o620, 0o650} { // the first is a Secret's default
+		require.NoError(t, os.Chmod(key, mode))
+		_, err = layout.ReadKey(key)
+		require.ErrorContains(t, err, "chmod 600", "mode %o", mode)
+	}
 	require.NoError(t, os.Chmod(key, 0o440))
 	if os.Geteuid() == 0 {
 		_, err = layout.ReadKey(key)
