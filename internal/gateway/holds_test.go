@@ -36,10 +36,14 @@ func TestBundlesThatOverfillAHotKeyAreRefusedAndDoNotAbort(t *testing.T) {
 func overfillAHotKey(t *testing.T, pace func(*wire.Genesis)) {
 	w := newHoldingWorld(t, pace)
 	var flood []*attempt
+	every := w.Network.Params.LeastGap() / 10
+	if !w.Network.Params.SteadySlots { // trains free the key so fast that it would not fill
+		every /= 4
+	}
 	for i := range 3000 {
 		w.sender = sig.NewKey(sig.Seed{1, byte(i)}) // one signer's legs would form no groups
 		flood = append(flood, w.holding("trade"))
-		w.Run(w.Network.Params.LeastGap() / 40)
+		w.Run(every)
 	}
 	w.caller = "another"
 	w.commits(500*time.Millisecond, w.holding("add"))
