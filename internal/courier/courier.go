@@ -43,7 +43,7 @@ type Courier struct {
 	Signer *Signer
 	// Passes, unless it is nil, gives the Signer's for each attempt.
 	Passes func() ([]client.Pass, error)
-	// Wait is how long an errand is left to other couriers.
+	// Wait is how long an errand is left to other couriers. That goes on, for up to half its life, while they still carry older ones.
 	Wait time.Duration
 	// Tell hears of each errand that lapses, and of a failure to follow the home. Calls to it do not overlap.
 	Tell func(text string)
@@ -51,11 +51,14 @@ type Courier struct {
 	mu     sync.Mutex
 	tasks  map[sig.Hash]*task
 	routes map[string]*route
+	others progress
 }
 
 // task is the effort to carry one errand.
 type task struct {
 	stop    context.CancelFunc
+	heard   time.Time
+	begun   bool  // it is no longer left to others
 	failure error // of its last attempt
 }
 
@@ -121,7 +124,9 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 	if t := c.tasks[news.ID]; t != nil {
 		t.stop()
 		delete(c.tasks, news.ID)
-		if news.Event == errand.EventLapsed && t.failure != nil {
+		if news.Event == errand.EventDone && !t.begun {
+			c.others.note(t.heard, time.Now(), c.Wait)
+		} else if news.Event == errand.EventLapsed && t.failure != nil {
 			c.Tell(fmt.Sprintf("The errand %s has lapsed. Its last attempt: %v", news.ID, t.failure))
 		} else if news.Event == errand.EventLapsed {
 			c.Tell(fmt.Sprintf("The errand %s has lapsed before an attempt has ended.", news.ID))
@@ -131,7 +136,7 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
-	t, chains := &task{stop: stop}, fmt.Sprint(slices.Sorted(slices.Values(news.Placed.Chains())))
+	t, chains := &task{stop: stop, heard: time.Now()}, fmt.Sprint(slices.Sorted(slices.Values(news.Placed.Chains())))
 	if c.tasks[news.ID] = t; c.routes[chains] == nil {
 		c.routes[chains] = &route{places: make(chan struct{}, attemptsAtOnce)}
 	}
@@ -154,7 +159,7 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 
 // carry tries until the errand is over. One that is past its end is kept for a while, so that its lapse can be told with the reason.
 func (c *Courier) carry(ctx context.Context, t *task, e *Attempt, r *route) {
-	sleep(ctx, c.Wait)
+	c.standBy(ctx, t, e.Until.Std().Sub(client.Now(c.Client.Network()))/2)
 	for pause := firstPause; client.Now(c.Client.Network()).Before(e.Until.Std()); pause = min(2*pause, longestPause) {
 		select {
 		case <-ctx.Done():
@@ -172,6 +177,18 @@ func (c *Courier) carry(ctx context.Context, t *task, e *Attempt, r *route) {
 		sleep(ctx, pause)
 	}
 	sleep(ctx, longestPause)
+}
+
+// standBy leaves an errand to other couriers.
+func (c *Courier) standBy(ctx context.Context, t *task, longest time.Duration) {
+	for begun := false; !begun; {
+		sleep(ctx, c.Wait)
+		c.mu.Lock()
+		now := time.Now()
+		t.begun = ctx.Err() != nil || now.Sub(t.heard) >= longest || !c.others.mayReach(t.heard, now, c.Wait)
+		begun = t.begun
+		c.mu.Unlock()
+	}
 }
 
 // attempt submits the errand if its dry run succeeds. It returns an error unless the errand is over.
