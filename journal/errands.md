@@ -44,6 +44,19 @@ One run had a local network, a courier and the load on four cores of a machine t
 | 200 | 1,200 of 1,200 | 143 ms | 64 ms | 2.2 |
 | 1,000 | 6,000 of 6,000 | 769 ms | 149 ms | 5.2 |
 
+## The courier's speed
+
+The goal is a median of at most 2.2 times a signed bundle's, at 1,000 errands a second. `scripts/errands` measures it. The guess was that the courier lacked processor time, for its new key and its dry run. A profile showed it
+at an eighth of a core. These were the causes. Each figure is from one to three runs at 1,000 a second, with the whole network and the load on four cores of an overloaded machine, where a signed bundle took 93 to 105 ms.
+
+| step | errands' median | ratio |
+|---|---|---|
+| a dry run starts from the home's words, or from the last attempt's messages, and so takes one read in place of two or more. This was not timed by itself | 2,160 ms | 21 |
+| the courier acts on a gateway's word. It had proved each span by the board's history, at 100 outcomes a read, while 2,000 came each second | 685 to 838 ms | 6.9 to 8.5 |
+| a standby leaves errands to a courier that is only behind. It had sent copies of 3,283 of 4,000 | 286 and 335 ms | 3.0 and 3.5 |
+
+Every errand paid exactly once in each run. Sending an errand with no dry run would save one more read, but failures would then reach the log, so it was not built.
+
 ## On EVM chains
 
 | choice | why |
