@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -59,11 +60,14 @@ func (c *companies) noteAttempt(r *request, now time.Duration) {
 }
 
 // gateway returns the one that the calls of a signer of r stay at, or nil if there is none that is well.
-func (c *companies) gateway(r *request, now time.Duration) *link {
+func (c *companies) gateway(r *request, among []*link, now time.Duration) *link {
 	for s := range r.queues {
 		kept := c.of[s.Signer]
-		if now < kept.until && kept.at.condition(now) == sound && now >= kept.at.refusingUntil && kept.at.pauses.find(false, r.chains, now) == nil {
-			return kept.at
+		if now >= kept.until || !slices.Contains(among, kept.at) {
+			continue
+		}
+		if l := kept.at; l.condition(now) == sound && now >= l.refusingUntil && l.pauses.find(false, r.chains, now) == nil {
+			return l
 		}
 	}
 	return nil
