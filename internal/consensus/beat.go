@@ -16,7 +16,9 @@ const (
 	// A sequencer's wish follows the last wishTrains or so.
 	wishTrains = 8
 	// Wishes are whole steps, so that sequencers agree and gateways keep to one grid.
-	stepsPerInterval = 2
+	stepsPerInterval = 4
+	// The last reports on a thrifty train come after about finalsPerReport times as long as it takes to be final. The next block waits for them.
+	finalsPerReport = 3
 	// mostSpare is about the shares of a beat under load, so that one beat's reports can change the kind of train.
 	mostSpare = 64
 )
@@ -63,8 +65,8 @@ func (p *pacemaker) committed(c, parent *candidate) {
 	}
 	var took time.Duration
 	if !p.wide() && (p.crowding.balance > 0 || p.cfg.Crowded()) {
-		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; p.thrifty() { // the reports on it take as long again
-			took *= 2
+		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; p.thrifty() {
+			took *= finalsPerReport
 		}
 		took = min(took, wire.MaxStretch*p.cfg.Network.Params.SlotInterval())
 	}
