@@ -22,7 +22,7 @@ const (
 )
 
 type trains struct {
-	bundles  ledger.Bundles
+	bundles  openBundles
 	supply   [3]wire.MemberSet         // the gateways in the last blocks with batches, newest first
 	supplied time.Time                 // when the newest of those was seen
 	misses   map[wire.ChainID]int      // in a row, while this node led
