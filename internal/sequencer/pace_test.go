@@ -89,6 +89,19 @@ func TestTheBeatGrowsWhileCrowdedMachinesAreSlow(t *testing.T) {
 	require.Zero(t, c.timeouts())
 }
 
+func TestACrowdedBeatCoversTheReportsOnAThriftyTrain(t *testing.T) {
+	c := loaded(t)
+	for _, n := range c.Nodes() {
+		n.Busy, n.Crowded = true, true
+	}
+	c.Run(time.Second)
+	require.True(t, c.gateway.follower.Thrifty())
+	require.Equal(t, c.Network.Params.SlotInterval(), c.gateway.follower.Interval(), "while votes are quick")
+	c.WorkTime = 6 * ms
+	c.Run(time.Second)
+	require.Greater(t, c.gateway.follower.Interval(), 3*c.WorkTime)
+}
+
 func TestCommitteeOfOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)
