@@ -80,7 +80,7 @@ The last row says little, since runs of one program differed by a factor of four
 
 ## Bundles that wait in their client
 
-This is older than the rebuild, and remains. A bundle whose signer has unsaved calls on two of its chains, at two gateways, waits until one of them is saved, or it could overtake that one. In the workload above we counted the calls that waited for over 1 ms before their first attempt.
+This is older than the rebuild, and was [eased later](one-gateway-for-a-signer.md). A bundle whose signer has unsaved calls on two of its chains, at two gateways, waits until one of them is saved, or it could overtake that one. In the workload above we counted the calls that waited for over 1 ms before their first attempt.
 We then tried, in a scratch copy, sending a signer's next call to the gateway that has its last unsaved one, on any chain.
 
 | | bundles that waited, of 1,451 | transactions, of about 23,500 |
