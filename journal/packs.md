@@ -143,6 +143,8 @@ I had written the protocol down before any of it ran. Building it showed one hol
 | special reads of old stripes after a recovery | any stripe on the shelf is served | Askers check what they get against the log, so a pack needs no certificate to be read |
 | listings of names and sizes, and audits by peers | one check, of the tree and one chunk | The tree ends the file, so that check finds a short one too. A peer's audit cannot tell storing from fetching, and nothing acted on it |
 
+Reading the code again found one more way for a liar to stall packing. `Verify` compared the sections with the log only at its end, so a small pack could decompress to terabytes first. It now bounds their length by the blocks.
+
 **Wrong guesses.** In place of expiring receipts, I first meant a node to delete its shards once it held its own stripe, whatever the others held. But then three nodes may have only shards and six only stripes,
 and neither is enough. Counting the peers' word fails too, since three liars can deny their stripes for ever.
 
@@ -164,7 +166,7 @@ Before packs are the default:
 1. **Somebody else tries to lose data.** The likeliest places are a recovery beside a release in flight, a broken pack beside a new index, and old archives' pages beside packed slots.
 2. **Open and pack each release's fixture.** Only today's archives have been packed.
 3. **`status` and the guard on upgrades** still count four holders for a group that is out of use, and for a zone's loss. `status` does not name a member that withholds receipts.
-4. **A group of one node** makes no pack, since a builder does not ask itself for shards. Nor does a log with `lost_slots`, since packs adjoin and need their blocks.
+4. **A log with `lost_slots`** makes no further pack, since packs adjoin and need their blocks.
 5. **A sequencer that lies can pad a block's proof** with true descendants, which a builder then keeps.
 6. **The catalog is in memory,** at 120 bytes a pack, and a start reads all of it. A year at 100 slots a second has 3 million. The index has the same list, so reads could go there. A new disk reads one block for each pack.
 7. **Stripes on a disk stay there** once the node gets an archive. Chunks are read one at a time, so count the requests before a cold class is recommended.
@@ -177,9 +179,9 @@ Then, with paths under `internal/`:
 | Serve old blocks from packs, so that sequencers keep no archive. The walk back through the blocks then needs them from packs too, as does a builder after a recovery | `sequencer/store.go`, `history.go` and `pagefetch.go`; `storage/packing/read.go` | the archive's part of `sequencer/scrub.go` and `inherited.go` |
 | Archive outcomes once, in files of fixed ranges that are named by their content | `executor/history` | `executor/history/move.go` and `salvage.go`. No log then archives, so `disklog/archiver.go`, `move.go`, `doubts.go`, `round.go`, `scrub.go`, `standin.go`, `succession.go`, `takeup.go` and `twins.go` go, and the writing half of `catalog.go` |
 | Feed each zone's executors from its own shards | `gateway/batching`, `storage/intake.go`, `node/pairing.go`, a new `wire/message_zones.go` | |
-| Keep packing within zones | `retrieval/sources.go`; `shouldVouch` and `source` in `storage/packing` | |
+| Build a copy of each pack in each zone | `storage/packing` | |
 
 In the fourth, a zone's four storage nodes already receive one whole copy. They pass their shards to their zone's gateway, which decodes and pushes. Pushes stay hints, and a direct push takes over when a zone lacks a receipt.
-The study's prototype cut 4.8 bytes across zones to 2.8, for about one more core. That leaves only 0.2 for packing, which knows no zones yet. If the builder read its own zone's shards, and its zone vouched, the eight stripes for
-the other zones would still add 1.1. So one member in each other zone must build too, from its zone's shards, with the first builder's votes and proofs of invalid sections. The same program then gives the same root,
+The study's prototype cut 4.8 bytes across zones to 2.8, for about one more core. That leaves only 0.2 for packing. A builder reads its own zone's shards, and its zone vouches, but the eight stripes for
+the other zones still add 1.1. So one member in each other zone must build too, from its zone's shards, with the first builder's votes and proofs of invalid sections. The same program then gives the same root,
 and no stripe crosses a zone. If its root differs, it copies as now.

@@ -35,6 +35,8 @@ func (s *Stripes) Verify(n *wire.Network, lastBlock sig.Hash) error {
 	}
 	if err := v.checkBlocks(); err != nil {
 		return err
+	} else if err := v.checkLength(); err != nil {
+		return err
 	}
 	return v.checkSections()
 }
@@ -54,7 +56,8 @@ type verifier struct {
 	last           *wire.BlockHeader
 	codings        map[wire.Coding]bool // that the blocks name
 	givenUp        map[wire.Place]bool
-	ordered, found tally // by the blocks, and by the chains' streams
+	ordered, found tally  // by the blocks, and by the chains' streams
+	room           uint64 // the most that the ordered sections' records can take
 }
 
 func (v *verifier) checkBlocks() error {
@@ -88,6 +91,7 @@ func (v *verifier) checkBlock(block *wire.FinalBlock) error {
 	for _, ref := range Refs(&block.Block, v.pack.Coding.Group) {
 		v.codings[ref.Coding] = true
 		v.ordered.add(ref.Chain, ref)
+		v.room += uint64(ref.Length) + (1+uint64(ref.Coding.Needed))*recordSlack
 	}
 	for i := range block.Block.Body.Batches {
 		if v.network.GivenUp(header.Slot, v.pack.Coding.Group, block.Block.Body.Batches[i].Header.Root()) != 0 {
@@ -95,6 +99,23 @@ func (v *verifier) checkBlock(block *wire.FinalBlock) error {
 		}
 	}
 	v.last = header
+	return nil
+}
+
+// recordSlack is more than a record adds to a section, and than a shard of an invalid one adds to its share with its proof.
+const recordSlack = 320
+
+// checkLength comes before any section is decompressed, since a small pack could otherwise keep a voucher busy for hours.
+func (v *verifier) checkLength() error {
+	var plain uint64
+	for _, f := range v.reader.index.frames {
+		if f.Chain != Blocks {
+			plain += uint64(f.Plain)
+		}
+	}
+	if plain > v.room {
+		return fmt.Errorf("%w: its sections take %d bytes, and those that its blocks order at most %d", ErrUnsound, plain, v.room)
+	}
 	return nil
 }
 

@@ -94,6 +94,9 @@ func TestNoForgeryIsVouchedFor(t *testing.T) {
 		"an extra section": {notOrdered, func(f *forgery) {
 			f.sections, f.refs = append(f.sections, valid(3, []byte{1})), append(f.refs, f.refs[0])
 		}},
+		"a long extra section": {"at most", func(f *forgery) {
+			f.sections, f.refs = append(f.sections, valid(3, make([]byte, 1<<20))), append(f.refs, f.refs[0])
+		}},
 		"another's proof":     {notOrdered, func(f *forgery) { f.sections[1], f.refs[1].SectionRef = f.sections[3], f.refs[3].SectionRef }},
 		"an unheard coding":   {"no block has its coding", func(f *forgery) { f.refs[0].Coding.Needed = 0 }},
 		"absent":              {"not given up", func(f *forgery) { f.sections[0].Data = nil }},

@@ -44,6 +44,7 @@ type Fetcher struct {
 	next     uint64 // numbers the requests
 	turn     int
 
+	nearby    Nearby    // or nil
 	elsewhere Elsewhere // nil unless it stands in for storage; flight then counts groups
 
 	waiting  []*Want // for room, oldest first
@@ -99,8 +100,25 @@ type attempt struct {
 }
 
 // NewFetcher returns a fetcher. A core has at most one, and passes it every wire.Shards.
-func NewFetcher(cfg node.Config) *Fetcher {
-	family := metric.Of(cfg.Metrics, cfg.Self.Role.String()+"_fetch")
+func NewFetcher(cfg node.Config) *Fetcher { return newFetcher(cfg, cfg.Self.Role.String()) }
+
+// Nearby is how a storage node reads what it holds itself, and who else is cheap to ask.
+type Nearby interface {
+	// AskOwn calls answer as a later event.
+	AskOwn(ask *wire.AskShards, answer func(*wire.Shards))
+	// IsNear takes an index in the node's storage group.
+	IsNear(member uint8) bool
+}
+
+// NewNearbyFetcher returns a storage node's second fetcher, for packs. It asks the node itself and the near ones first.
+func NewNearbyFetcher(cfg node.Config, nearby Nearby) *Fetcher {
+	f := newFetcher(cfg, "packs")
+	f.nearby = nearby
+	return f
+}
+
+func newFetcher(cfg node.Config, part string) *Fetcher {
+	family := metric.Of(cfg.Metrics, part+"_fetch")
 	f := &Fetcher{
 		cfg: cfg, sources: map[uint8]sources{}, requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
@@ -115,7 +133,7 @@ func NewFetcher(cfg node.Config) *Fetcher {
 // noteSources adds the storage nodes that are new in the registry.
 func (f *Fetcher) noteSources() {
 	for nodes := f.cfg.Network.Storage().Nodes; f.seats < len(nodes); f.seats++ {
-		if id := nodes[f.seats]; id != f.cfg.Self {
+		if id := nodes[f.seats]; id != f.cfg.Self || f.nearby != nil {
 			group, index := f.cfg.Network.Position(id.Index)
 			f.sources[group] = append(f.sources[group], &source{id: id, index: index})
 		}

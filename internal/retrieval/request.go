@@ -40,7 +40,7 @@ func (f *Fetcher) ask(wants []*Want) {
 	now := f.cfg.Now()
 	if sources := f.sources[wants[0].coding.Group]; len(sources) > 0 {
 		f.turn += int(wants[0].coding.Needed)
-		for _, s := range sources.ranked(f.turn) {
+		for _, s := range sources.ranked(f.turn, f.nearby) {
 			r := &request{source: s, relied: true}
 			for _, w := range wants {
 				if a := w.attempt; len(a.shards)+a.awaited < a.needed+a.spare || (w.everyShard && s.strikes == 0) {
@@ -98,7 +98,15 @@ func (f *Fetcher) send(r *request) {
 		r.source.suspect(r.sent) // until it answers
 	}
 	f.await(m.Request, r)
-	f.cfg.Send(m, r.source.id)
+	f.sendTo(r.source, m)
+}
+
+func (f *Fetcher) sendTo(s *source, m *wire.AskShards) {
+	if s.id == f.cfg.Self {
+		f.nearby.AskOwn(m, func(answer *wire.Shards) { f.Receive(s.id, answer) })
+	} else {
+		f.cfg.Send(m, s.id)
+	}
 }
 
 // await gives up on a request once it is overdue. Waiting cannot tell a slow link from a dead node, so it allows for
@@ -144,7 +152,7 @@ func (f *Fetcher) ping(r *request, now time.Time) {
 	s := r.source
 	if now.Sub(s.pingedAt).Abs() >= minPatience {
 		s.pingedAt = now
-		f.cfg.Send(&wire.AskShards{Request: uint64(now.UnixMicro())}, s.id)
+		f.sendTo(s, &wire.AskShards{Request: uint64(now.UnixMicro())})
 	}
 	r.pingedAt = s.pingedAt
 }

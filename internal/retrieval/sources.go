@@ -103,12 +103,18 @@ func (all sources) full(needed int) bool {
 	return needed > 0
 }
 
-// ranked puts the trusted before the suspects and the idle before the busy. Ties go by turns.
-func (all sources) ranked(turn int) sources {
+// ranked puts the trusted before the suspects, then any near ones first, and the idle before the busy. Ties go by turns.
+func (all sources) ranked(turn int, nearby Nearby) sources {
+	distance := func(s *source) int {
+		if nearby != nil && nearby.IsNear(s.index) {
+			return 0
+		}
+		return 1
+	}
 	turn %= len(all)
 	order := slices.Concat(all[turn:], all[:turn])
 	slices.SortStableFunc(order, func(a, b *source) int {
-		return cmp.Or(cmp.Compare(a.strikes, b.strikes), cmp.Compare(a.owed, b.owed))
+		return cmp.Or(cmp.Compare(a.strikes, b.strikes), cmp.Compare(distance(a), distance(b)), cmp.Compare(a.owed, b.owed))
 	})
 	return order
 }

@@ -47,8 +47,9 @@ type Node struct {
 	Bandwidth, Received int
 	// Congested, if set, answers for node.Env. The simulated links lose no more for it.
 	Congested func(peer wire.NodeID) bool
-	// Archiving and LostSlots are given to the core when it starts.
+	// Archiving, Zone and LostSlots are given to the core when it starts.
 	Archiving node.Archiving
+	Zone      string
 	LostSlots spans.Set[wire.Slot]
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
@@ -89,7 +90,7 @@ func (n *Node) Start() error {
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
-		Archiving: n.Archiving, LostSlots: n.LostSlots, Log: n.logger(), Metrics: n.Metrics,
+		Archiving: n.Archiving, LostSlots: n.LostSlots, Zone: n.Zone, Log: n.logger(), Metrics: n.Metrics,
 		Crowded: func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy },
 	})
 	if l.over() {

@@ -22,7 +22,7 @@ func (n *Node) startPacking() (err error) {
 		n.warnOfIndex(err)
 		n.books.broken, ordered = true, nil
 	}
-	n.packs, err = packing.Start(n.cfg, (*packingHost)(n), n.fetcher, ordered, p.Striped)
+	n.packs, err = packing.Start(n.cfg, (*packingHost)(n), ordered, p.Striped)
 	return err
 }
 
@@ -39,6 +39,10 @@ func (h *packingHost) Signs() bool {
 func (h *packingHost) Unpacked() spans.Set[wire.Slot] {
 	p := &h.books.checkpoint
 	return spans.Set[wire.Slot]{}.With(slots{Until: p.PackedTo}).Without(p.Packed...)
+}
+
+func (h *packingHost) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) {
+	h.cfg.After(0, func() { (*Node)(h).serve(&read{from: h.cfg.Self, ask: ask, respond: answer}) })
 }
 
 // Spare leaves the disk's reserve twice, so that drafts never have live batches refused.

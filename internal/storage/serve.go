@@ -30,7 +30,7 @@ type server struct {
 type read struct {
 	from     wire.NodeID
 	ask      *wire.AskShards
-	respond  func(*wire.Shards) // nil unless a stranger asks
+	respond  func(*wire.Shards) // nil unless a stranger asks, or the node itself
 	known    []location         // by section: from a page or the intake, or zero
 	paged    []askedPage        // answered as busy, until they are recalled
 	located  bool               // its pages have been recalled

@@ -20,7 +20,8 @@ const MaxPackOffers = 64
 
 // PackOffers is what a storage node tells its group of the packs that are not yet ordered, each second and after any news.
 type PackOffers struct {
-	Signs  bool // the sender builds, vouches and gives receipts
+	Signs  bool   // the sender builds, vouches and gives receipts
+	Zone   string // of its settings, if they name one
 	Offers []PackOffer
 	// Lacks has the slots of ordered packs whose stripes the sender has lost, or no longer relies on.
 	Lacks spans.Set[Slot]
@@ -70,6 +71,7 @@ func (p *Packed) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (o *PackOffers) Code(c *codec.Coder) {
 	c.Bool(&o.Signs)
+	c.String(&o.Zone, MaxNameBytes)
 	codec.List(c, &o.Offers, MaxPackOffers)
 	o.Lacks.Code(c)
 }

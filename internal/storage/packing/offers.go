@@ -62,7 +62,7 @@ func (c *Core) rangeAt(first wire.Slot) *open {
 }
 
 func (c *Core) tellOffers() {
-	m := &wire.PackOffers{Signs: c.signs(), Lacks: c.lacks()}
+	m := &wire.PackOffers{Signs: c.signs(), Zone: c.cfg.Zone, Lacks: c.lacks()}
 	for o := range c.offers() {
 		told := wire.PackOffer{Pack: o.pack, Turn: o.turn, Vouchers: o.vouchers, Drafted: o.draft != nil}
 		if o.shelved {
@@ -83,7 +83,7 @@ func (c *Core) hearOffers(from uint8, m *wire.PackOffers) {
 	c.reviewEpoch()
 	c.noteLacks(from, m.Lacks)
 	p := &c.turns.peers[from]
-	if p.heardAt = max(c.ticks, 1); m.Signs {
+	if p.heardAt, p.zone = max(c.ticks, 1), m.Zone; m.Signs {
 		p.signedAt = p.heardAt
 	}
 	for i := 0; i < len(m.Offers) && p.forgedAt != p.heardAt; i++ { // a false signature costs its sender the rest of the tick
@@ -213,11 +213,14 @@ func (c *Core) certify() {
 	}
 }
 
-// source picks a member to copy an offer's chunks from, and another after each failure.
+// source picks a member to copy an offer's chunks from, in its own zone if it can, and another after each failure.
 func (c *Core) source(o *offer) (member uint8, found bool) {
 	drafters := slices.DeleteFunc(slices.Collect(o.drafters.All()), c.isSilent)
+	near := slices.DeleteFunc(slices.Clone(drafters), func(member uint8) bool { return !c.shareZone(member, c.position) })
 	if len(drafters) == 0 {
 		return 0, false
+	} else if len(near) > 0 && o.tries == 0 {
+		drafters = near
 	}
 	return drafters[(int(c.position)+o.tries)%len(drafters)], true
 }

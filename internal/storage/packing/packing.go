@@ -50,6 +50,8 @@ type Host interface {
 	Signs() bool
 	// Unpacked has the slots of ordered packs whose shards the node keeps all the same.
 	Unpacked() spans.Set[wire.Slot]
+	// AskOwn is that of retrieval.Nearby.
+	AskOwn(ask *wire.AskShards, answer func(*wire.Shards))
 	// Spare is the bytes of the disk that drafts may take.
 	Spare() uint64
 	// ClaimArchive finds out whether one more file may depend on the archive, which too many nodes may share.
@@ -82,14 +84,15 @@ type Core struct {
 }
 
 // Start takes the packs that the node knew to be ordered, and the slot through which it held their stripes.
-func Start(cfg node.Config, host Host, fetcher *retrieval.Fetcher, ordered []Ordered, heldThrough wire.Slot) (*Core, error) {
+func Start(cfg node.Config, host Host, ordered []Ordered, heldThrough wire.Slot) (*Core, error) {
 	pace := cfg.Archiving.Packing
 	c := &Core{
-		cfg: cfg, host: host, fetcher: fetcher, metrics: newMetrics(cfg.Metrics),
+		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
 		rangeSlots: cmp.Or(pace.RangeSlots, RangeSlots), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
 		chunks: newChunks(cfg), reads: newReads(),
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)
+	c.fetcher, c.turns.peers[c.position].zone = retrieval.NewNearbyFetcher(cfg, nearby{c}), cfg.Zone
 	c.shelf = shelf{fs: cfg.FS, dir: cfg.Dir, archive: cfg.Archiving.Archive, stripe: c.position}
 	for _, o := range ordered {
 		c.catalog.add(o)
@@ -122,6 +125,8 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.PackOffers:
 			c.hearOffers(member, m)
+		case *wire.Shards:
+			c.fetcher.Receive(from, m)
 		case *wire.AskChunk:
 			c.serveChunk(member, m)
 		case *wire.FoundChunk:

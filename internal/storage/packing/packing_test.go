@@ -2,6 +2,7 @@ package packing_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/fitness"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/pack"
@@ -293,4 +295,30 @@ func TestATightDiskArchivesShardsOnlyOncePacksAreBehind(t *testing.T) {
 	}
 	r.save(4, 100_000)
 	r.await("shards are archived", func() bool { return len(stripesOf(n)) < len(archiveOf(n).Files) })
+}
+
+func TestOnlyStripesCrossZones(t *testing.T) {
+	r := newRig(t, 12, func(n *sim.Node) { n.Zone = fmt.Sprint(n.ID.Index % 3) })
+	crossed, saved := 0, 0
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m.(type) {
+		case *wire.Shards, *wire.FoundChunk:
+			if from.Zone != to.Zone {
+				crossed += len(codec.Encode(m))
+			}
+		}
+		return m
+	}
+	r.save(8, 500_000)
+	r.awaitPacked()
+	for _, b := range r.batches {
+		saved += int(b.Header.Length())
+	}
+	require.InDelta(t, 8.0/7, float64(crossed)/float64(saved), 0.1)
+}
+
+func TestAGroupOfOnePacks(t *testing.T) {
+	r := newRig(t, 1)
+	r.release(2, 100_000)
+	r.readBack()
 }

@@ -32,6 +32,7 @@ type turns struct {
 
 type peer struct {
 	heardAt, signedAt int // the ticks of its last message, and of its last word that it signs; zero if there was none
+	zone              string
 	forgedAt          int
 	lacks             spans.Set[wire.Slot]
 }
@@ -150,13 +151,33 @@ func (r *open) offerOf(turn uint32) *offer {
 	return nil
 }
 
-// shouldVouch picks the builder and the next members who are there. The others step in if those take long.
+// shouldVouch picks the builder and the next members who are there, those of its zone first. The others step in if those take long.
 func (c *Core) shouldVouch(o *offer) bool {
-	size, before := uint8(c.members().Size()), 0
-	for member := c.builderOf(o.pack.First, o.turn); member != c.position; member = (member + 1) % size {
-		if !c.isAbsent(member) {
+	size, builder := c.members().Size(), c.builderOf(o.pack.First, o.turn)
+	rank := func(member uint8) int {
+		after := (int(member) + size - int(builder)) % size
+		if !c.shareZone(member, builder) {
+			return size + after
+		}
+		return after
+	}
+	before := 0
+	for member := range uint8(size) {
+		if !c.isAbsent(member) && rank(member) < rank(c.position) {
 			before++
 		}
 	}
 	return before <= c.members().Liars || o.age > c.patience/4
 }
+
+// shareZone goes by the members' word, so a liar can cost traffic between zones, and nothing else.
+func (c *Core) shareZone(a, b uint8) bool {
+	peers := &c.turns.peers
+	return a == b || (peers[a].zone != "" && peers[a].zone == peers[b].zone)
+}
+
+// nearby implements retrieval.Nearby.
+type nearby struct{ *Core }
+
+func (n nearby) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) { n.host.AskOwn(ask, answer) }
+func (n nearby) IsNear(member uint8) bool                              { return n.shareZone(member, n.position) }
