@@ -145,6 +145,9 @@ I had written the protocol down before any of it ran. Building it showed one hol
 
 Reading the code again found one more way for a liar to stall packing. `Verify` compared the sections with the log only at its end, so a small pack could decompress to terabytes first. It now bounds their length by the blocks.
 
+The restore on real processes found a bug that the simulator and the S3 server had both hidden. A node listed its stripes by a prefix that ended in a slash, which a real archive drops, and a folder then lists nothing. So after a
+recovery no pack without a certificate was found. The simulator's archive now lists as a folder does.
+
 **Wrong guesses.** In place of expiring receipts, I first meant a node to delete its shards once it held its own stripe, whatever the others held. But then three nodes may have only shards and six only stripes,
 and neither is enough. Counting the peers' word fails too, since three liars can deny their stripes for ever.
 

@@ -71,7 +71,7 @@ func (a *Archive) List(prefix string) (files []node.ArchivedFile, err error) {
 		return nil, errArchiveDown
 	}
 	for name := range a.Files {
-		if strings.HasPrefix(name, prefix) {
+		if rest, has := strings.CutPrefix(name, path.Clean(prefix)); has && !strings.Contains(rest, "/") { // as a real one does
 			stored := Epoch.Add(time.Duration(a.order[name]-1) * time.Second)
 			files = append(files, node.ArchivedFile{Name: path.Base(name), Size: int64(len(a.Files[name])), Stored: stored})
 		}

@@ -155,7 +155,7 @@ func (s shelf) list(folder string, after wire.Slot) (packs []wire.Pack, _ error)
 		return nil, err
 	}
 	if s.archive != nil {
-		files, err := s.archive.List(folder + "/")
+		files, err := s.archive.List(folder + "/0") // with which every name begins, since a prefix cannot end in a slash
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 			return nil, err
 		}
