@@ -61,3 +61,27 @@ With three shared executors on one core at 2,000 submissions a second, a chain f
 - **The slow tail after a clean stop** appears to be the clients' retries. What was sent in the last 3 s of an outage arrives in its first second after, and only spare capacity works that off. In the traces,
   executors were within a few slots of the log while thousands of submissions queued at the gateway. Serving new work first would shorten the tail, but would have to keep each sender's order. We did not try it.
 - **A stopped log waits** for every executor and gateway to answer. That took 0.3 to 1.4 s, while executors shared their processors with their own loading.
+
+## A second look, with trains
+
+One run at twice the peak on a calm host had a `recovery_ms` of 4,557, and the log went on 1.6 s after the restart. Another, on a busy host, had 7,289 and this course:
+
+| seconds after the first executor began | the other 117 executors: median, last | the exchange: median |
+|---|---|---|
+| the process has begun | 0.3, 1.1 | 0.4 |
+| its keys are loaded | 0.8, 2.4 | 2.3 |
+| its tree is built | 1.1, 2.8 | 2.8 |
+| its tail is saved | 1.2, 2.9 | 2.9 |
+| it has caught up | 1.9, 3.0 | 3.3 |
+
+The log went on at 1.9 s. Every core was busy for the first second, with 12 million keys in all. On an idle core the exchange's genesis takes 0.45 s, and its tree 1.2 s of processor time (`BenchmarkGenesis`).
+In a fresh process on a virtual machine, two fifths of the load went to the kernel's first touch of memory, and a third of that memory was garbage from the genesis.
+The next things to try are to save a large first state once, so that no start runs the genesis again, and to let standbys load last. Neither is built.
+
+**A wrong guess:** that gateways take submissions while the log still stands, which then hold up new work. A test of that passed without its fix, since no sequencer lets a gateway join before the log goes on.
+On a small network the clients' budget also held what waited to 12,000 submissions. Why service takes 2 s and more after the last chain has caught up is not traced.
+
+## Handing over at a stop
+
+A gateway already answered what it had taken. A primary that was told to stop ran no further slot, but went on vouching for sections while it saved, so its standby could go back to rest. It now calls the standby
+first, and vouches no more. A sequencer hands nothing over, and its stop costs a view's timeout.

@@ -77,9 +77,9 @@ These are in turn with the commit before, without the smaller pieces of hashing.
 
 At 42,000 submissions a second the rush's entry now takes 19 to 20 µs by the clock. What is left is flat: the application takes 36% of the thread, hashing and `Apply` 13%, and most of the rest is misses on items and cells.
 
-## Left open: a cancel in a deep book
+## A cancel in a deep book
 
-The full exchange gets dearer as it runs, and then some 0.1% of its calls abort as `busy`, before these changes and after. A cancel reads every page of its price, oldest first.
+The full exchange got dearer as it ran, and then some 0.1% of its calls aborted as `busy`, before these changes and after. A cancel read every page of its price, oldest first.
 The generator sends a signer's calls through several clients, so some cancels come before their orders, which then stay for good. I ran 800,000 calls in `resolve` alone, 1,600 a slot, to see what that does.
 
 | | pages at the end | fuel for a call | aborted at the limit of heavy calls |
@@ -87,5 +87,40 @@ The generator sends a signer's calls through several clients, so some cancels co
 | in the order of sending | 77 | 6,900 throughout | 0 |
 | each slot shuffled | 2,565 | 8,700, rising to 29,000 | 5,728 |
 
-That shuffle is probably harsher than the generator's, and I did not confirm the cause on processes. But real books are deep too. Searching from the newest order would not help a cancel whose order is gone.
-That needs an index by owner and id, or a filter for each page in the directory, with a way to cover the orders that already rest.
+That shuffle is probably harsher than the generator's, and I did not confirm the cause on processes. But real books are deep too.
+
+| option | why it lost |
+|---|---|
+| search from the newest order | it changes which of two orders with one id goes, and does nothing for an order that is gone |
+| an index by owner and id | a further write for each order, cancel and fill, on the thread that is the limit. Splits move orders, and old orders have no entry |
+| a filter beside each page in the directory, kept current | each order would rewrite the market, which has up to 12 KB |
+| **a filter in the page's id** | |
+
+None of the losers was built. The missing fact was that a page never gains an order at its own bound, unless it is its side's last. So a filter of those orders can be made once, at the split, when the market is written anyway.
+An id has 8 bytes and need only differ from those of 1,023 other pages, which leaves 47 bits for it. Results are as before, and a page from an earlier version has no filter and is read.
+
+With 2,000 orders at one price, cancels burn an eleventh of the fuel (`TestACancelReadsFewOfThePagesAtItsPrice`). Their cost still grows with the depth, by a seventeenth of the pages.
+
+| `full-exchange` cut to 10 s, with trains | median and p99, ms | refused | aborted as `busy` |
+|---|---|---|---|
+| before (5) | 510, 1,148 | 0 | 1,844 |
+| before (12; 28) | 498, never; 925, never | 53,350; 148,132 | 1,350; 902 |
+| after (3) | 72, 224 | 0 | 0 |
+| after (88) | 869, never | 200,701 | 0 |
+
+These runs were not in turn, and other changes lie between them. The chain has about a tenth to spare at that rate, so a host that takes more than that still ends it.
+
+## The rush is still missed
+
+Cut to 14 or 15 s, which also makes its ramp steeper, the rush gave these on later hosts.
+
+| | valid bundles committed | worst 5 s, ms |
+|---|---|---|
+| before trains | 100% (1), 92.2% (31), 77.6% (43) | 1,559, never, never |
+| trains | 92.0% (5), 81.5% (12), 69.7% (28) | never |
+| and withdrawals | 100% (2), 100% (3), 84.6% (17) | 3,042, 2,757, never |
+| and the filter | 100% (1), 89.9% (4), 87.1% (88) | 2,592, never, never |
+
+Withdrawals cost it nothing that shows: no bundle aborted as `timeout` in their three runs. Trains take 1.5 more cores there.
+The exchange is no longer the only limit. Every stage has a tail, with a p99 of 250 ms in batching and 150 in storing. The busiest loop is busy for 0.6 of a run of which the rush is half, and in smaller runs that loop is a gateway's.
+A gateway's loop takes 20 to 30 µs a submission. By a profile on a crowded machine, reading its links is a third of that, writing them a fifth, and no other part over a tenth. That is where to look next.

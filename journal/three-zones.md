@@ -108,7 +108,16 @@ To find the cause we cut off parts of one zone for 6 s, in one run of 15 s each.
 | its sequencers and gateway | 100% | 136 ms | 4 ms |
 
 So the cause is the executors, and not the quorums. Even the generator waits, which suggests that 40 executors that catch up at once take all the cores. We have no profile of that, and no run on separate machines.
-The next thing to try is to pace an executor that catches up on a crowded machine while its chain has a quorum without it, as storage paces its repairs.
+
+## Pacing the return
+
+An executor that is over half a second behind now takes its backlog at twice the pace of the log, and faster while its machine has time to spare (`ingest/pace.go`). That holds only while its peers serve.
+
+- **The log says whether they do:** it has admitted their reports since this process began. Asking the peers lost on paper, since their links may return later than the sequencer's, and a liar could hold a replica back.
+- **It starts slowly.** A machine is judged every 500 ms, and a small chain's whole backlog fits one window. So waiting for the machine to be crowded would come too late.
+- **A wrong guess:** doubling once a second. A wiped replica on an idle machine then took 3.6 s where a test allows 3, so the pace now grows by 30% in each step of 100 ms.
+
+PACEFIGURES
 
 ## Older clients
 
