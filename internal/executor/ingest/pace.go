@@ -26,31 +26,31 @@ type pace struct {
 	cfg     node.Config
 	started time.Time
 
-	// Of the delivered slices, by the local clock:
-	reported           wire.Slot // the chain's newest report is of this slot
-	reportedAt, workAt time.Time // when that was admitted, and the newest batch ordered
+	// Of the delivered slices:
+	reported       wire.Slot // the chain's newest report that was admitted since the start is of this slot
+	heard, ordered wire.Slot // those that have that report, and the newest batch
 
 	speed   float64
 	through time.Time // the present step takes the slots up to this time
 	next    time.Time // when it ends
 }
 
-func (p *pace) delivered(slice *wire.Slice, happened time.Time) {
+func (p *pace) delivered(proven *wire.ProvenSlice, happened time.Time) {
+	slice := &proven.Slice
 	if len(slice.Batches) > 0 {
-		p.workAt = happened
+		p.ordered = proven.Header.Slot
 	}
 	for i := range slice.Reports {
-		if r := &slice.Reports[i]; r.MadeBy(p.cfg.Self.Chain) {
-			p.reported, p.reportedAt = r.Slot, happened
+		if r := &slice.Reports[i]; r.MadeBy(p.cfg.Self.Chain) && happened.After(p.started) {
+			p.reported, p.heard = r.Slot, proven.Header.Slot
 		}
 	}
 }
 
 // applies reports whether a slot is part of a backlog that nobody waits for. An observer's readers wait for all of its slots.
 func (p *pace) applies(s *slot, now time.Time) bool {
-	params := p.cfg.Network.Params
-	return s.Slot <= p.reported && now.Sub(s.happened) > backlogAge && p.reportedAt.After(p.started) &&
-		p.workAt.Sub(p.reportedAt) < time.Duration(params.Patience)*params.SlotInterval() && !p.cfg.Observes()
+	served := s.Slot <= p.reported && p.ordered <= p.heard+p.cfg.Network.Params.ReportMargin()
+	return served && now.Sub(s.happened) > backlogAge && !p.cfg.Observes()
 }
 
 // holds reports whether a slot must wait for the next step. A clock that was set back ends the wait.
