@@ -88,6 +88,7 @@ func (l *lodgers) tend(ctx context.Context, known *wire.Network) {
 		return s.metrics == nil && !slices.ContainsFunc(seats, func(id wire.NodeID) bool { return id.Chain == chain })
 	})
 	l.mu.Unlock()
+	var guests []cohost.Guest
 	for _, seat := range seats {
 		l.mu.Lock()
 		s := l.seats[seat.Chain]
@@ -98,38 +99,47 @@ func (l *lodgers) tend(ctx context.Context, known *wire.Network) {
 		due := s.metrics == nil && !s.forGood && !time.Now().Before(s.retryAt)
 		l.mu.Unlock()
 		if due && ctx.Err() == nil {
-			l.start(ctx, known, seat, s)
+			if guest, err := l.guestOf(ctx, known, seat, s); err != nil {
+				guest.Ended(err)
+			} else {
+				guests = append(guests, guest)
+			}
 		}
 	}
+	// They begin together. Each would otherwise wait for a processor behind those that load, and a stopped log waits for the last.
+	l.host.Do(func() {
+		for _, guest := range guests {
+			if !l.core.Add(guest) {
+				guest.Ended(wire.ErrRetired)
+			}
+		}
+	})
 }
 
-func (l *lodgers) start(ctx context.Context, known *wire.Network, seat wire.NodeID, s *lodger) {
+// guestOf prepares a seat's start. After an error the guest has only its Ended.
+func (l *lodgers) guestOf(ctx context.Context, known *wire.Network, seat wire.NodeID, s *lodger) (cohost.Guest, error) {
 	log, metrics := l.log.With("chain", s.name), prometheus.NewRegistry()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	l.mu.Lock()
 	s.metrics, s.stop, s.started = metrics, stop, time.Now()
 	l.mu.Unlock()
-	ended := func(reason error) { l.note(s, log, reason) }
+	guest := cohost.Guest{Chain: seat.Chain, Ended: func(reason error) { l.note(s, log, reason) }}
 	folder, err := l.folder.Seat(known.Clone(), seat)
 	var role Role
 	if err == nil {
 		role, err = prepare(ctx, ctx.Done(), folder, l.roles, log)
 	}
 	if err != nil {
-		ended(err)
-		return
+		return guest, err
 	}
 	all := run.StateMemory(node.Config{Memory: host.UsableMemory()})
 	share := func() int { return max(all/int(max(l.count.Load(), 1)), leastStateMemory) }
-	l.host.Do(func() {
-		if !l.core.Add(cohost.Guest{Chain: seat.Chain, Ended: ended, Start: func(cfg node.Config) (node.Core, error) {
-			cfg.Dir, cfg.Log, cfg.Metrics = folder.Data, log, metrics
-			cfg.StateMemory, cfg.StateShare = share(), share
-			return role.Start(cfg)
-		}}) {
-			ended(wire.ErrRetired)
-		}
-	})
+	guest.Start = func(cfg node.Config) (node.Core, error) {
+		cfg.Dir, cfg.Log, cfg.Metrics = folder.Data, log, metrics
+		cfg.StateMemory, cfg.StateShare = share(), share
+		return role.Start(cfg)
+	}
+	return guest, nil
 }
 
 // note takes the reason for which a seat has stopped, or could not start.
