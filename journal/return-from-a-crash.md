@@ -81,6 +81,9 @@ The next things to try are to save a large first state once, so that no start ru
 **A wrong guess:** that gateways take submissions while the log still stands, which then hold up new work. A test of that passed without its fix, since no sequencer lets a gateway join before the log goes on.
 On a small network the clients' budget also held what waited to 12,000 submissions. Why service takes 2 s and more after the last chain has caught up is not traced.
 
+**Shared executors** began their seats one by one, each in a turn of its own, behind the seats that were loading. On a crowded machine the last began after 2 s, and the log waits for it. They now begin in one turn.
+Before that, `crash-under-load` on 6 cores had a `recovery_ms` of 3,992, 4,223 and 3,759, of which the log stood for about 2.2 s.
+
 ## Handing over at a stop
 
 A gateway already answered what it had taken. A primary that was told to stop ran no further slot, but went on vouching for sections while it saved, so its standby could go back to rest. It now calls the standby

@@ -117,7 +117,17 @@ An executor that is over half a second behind now takes its backlog at twice the
 - **It starts slowly.** A machine is judged every 500 ms, and a small chain's whole backlog fits one window. So waiting for the machine to be crowded would come too late.
 - **A wrong guess:** doubling once a second. A wiped replica on an idle machine then took 3.6 s where a test allows 3, so the pace now grows by 30% in each step of 100 ms.
 
-PACEFIGURES
+- **Another:** judging the peers' silence by 320 ms. While a zone is away slots are slow, and a quiet chain's heartbeats lie further apart. Half of the executors caught up in 2.6 s, where the pace allows 5. It now counts slots.
+
+These runs cut one zone off for 6 s of 14, in turn, before that last change. In brackets are the seconds that the vCPUs waited for the host.
+
+| | valid bundles committed | worst 5 s, ms |
+|---|---|---|
+| without the pace | 92.53% (98), 99.76% (1), 98.37% (1) | never, 2,128, never |
+| with it | 100% (39), 99.995% (1), 99.13% (2) | 1,631, 1,260, never |
+
+**The target is still missed.** With trains, the slowest bundles take 300 to 600 ms for as long as a zone is away, where they took under 380. That is not traced.
+At the return the storage nodes go from 1 core to 5, since they serve those executors and repair at once. If the zone has two of the four gateways, the loops of the other two are nearly full.
 
 ## Older clients
 
