@@ -44,3 +44,13 @@ func (r *repeats) stay() time.Duration {
 	}
 	return stayPause.Pause(r.futile - 1)
 }
+
+func (r *repeats) staying(now time.Time) bool { return now.Sub(r.movedAt).Abs() < r.stay() }
+
+// stillArriving takes a slice of a source that was left. If those outlast the stay, the next source's are queued behind them, and
+// will be repeats. That makes the move futile before any has come.
+func (r *repeats) stillArriving(now time.Time) {
+	if since := now.Sub(r.movedAt); since > staleAfter && since >= r.stay() && since < stayPause.Most {
+		r.futile++
+	}
+}
