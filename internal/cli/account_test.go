@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
 func accountSteps(u *user) {
@@ -105,12 +106,21 @@ func timedOutRevocationSteps(u *user, net *localnet.Net) {
 		lane, _ := os.ReadFile(filepath.Join(cache, "harborline", "lanes", account.String()))
 		return string(lane)
 	}
+	freeze := func(nodes string, count int) {
+		for i := range count {
+			localnettest.Freeze(u, net.Node(fmt.Sprint(nodes, i)).PID())
+		}
+	}
+	// Executors vote on a bundle before storage has it. So it waits in its command, behind a call that cannot be saved.
 	earlier := lastSent()
-	signal(syscall.SIGSTOP, "storage:", 4) // keeps the bundle from being ordered
+	freeze("storage:", 4)
 	var faults sync.WaitGroup
+	faults.Go(func() { u.try("call payments transfer to=alice amount=1 --from hal --timeout 1m") })
+	require.Eventually(u, func() bool { return lastSent() != earlier }, time.Minute, 10*time.Millisecond)
+	earlier = lastSent()
 	faults.Go(func() {
 		assert.Eventually(u, func() bool { return lastSent() != earlier }, time.Minute, 10*time.Millisecond)
-		signal(syscall.SIGSTOP, "executor:points:", 3)
+		freeze("executor:points:", 3)
 		signal(syscall.SIGCONT, "storage:", 4)
 		assert.Eventually(u, func() bool {
 			keys, err := c.Keys(u.Context(), account, "payments")
