@@ -21,6 +21,16 @@ side_by_side() {
 	return $failed
 }
 
+# in_turn runs steps one after the other, also after one has failed, so that a run shows all that is wrong.
+in_turn() {
+	local step failed=0
+	for step in "$@"; do
+		side_by_side "$step" & # as a job, since bash ignores "set -e" inside a command whose status is tested
+		wait $! || failed=1
+	done
+	return $failed
+}
+
 # report STEP STATUS SECONDS. A step that failed, and not through one of its own steps, is noted for the summary.
 report() {
 	cat "bin/logs/$1"
@@ -179,10 +189,9 @@ race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m; }
 computing_race() { computing_packages | race; }
 
 # The linter, the TypeScript tests and the checker each compile the client, so no two of them run together.
-live_checks() {
-	side_by_side load_tests live_tests other_json lint_node
-	side_by_side live_race evm_tests typescript_then_evm_tools
-}
+first_live_checks() { side_by_side load_tests live_tests other_json lint_node; }
+
+later_live_checks() { side_by_side live_race evm_tests typescript_then_evm_tools; }
 
 # These offer load at a fixed rate, which a network that is short of cores has to refuse. So the others give way to them.
 load_tests() { live_packages | grep /internal/bench | xargs go test -timeout 30m; }
@@ -263,6 +272,9 @@ upgrade_from_9e40df52() {
 	scripts/upgrade 9e40df52 at-once 8600
 }
 
+# To a made-up release, which changes a message, a stored format and a rule. Nothing may be refused or aborted.
+upgrade_to_next() { scripts/upgrade next --rate 100; }
+
 early_upgrades() { side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992; }
 
 late_upgrades() { side_by_side upgrade_from_c054976b upgrade_from_9e40df52; }
@@ -275,20 +287,15 @@ recovery() {
 	JOBS=$((($(nproc) + 3) / 4)) scripts/recovery/run # the workloads beside it need most of the cores
 }
 
-all_workloads() {
-	side_by_side workloads
-	side_by_side race_workloads
-}
+all_workloads() { in_turn workloads race_workloads; }
 
-checker_then_early_upgrades() {
-	side_by_side checker
-	early_upgrades
-}
+checker_then_early_upgrades() { in_turn checker early_upgrades; }
 
-late_upgrades_then_kubernetes() {
-	late_upgrades
-	side_by_side kubernetes
-}
+late_upgrades_then_the_next() { in_turn late_upgrades upgrade_to_next; }
+
+recovery_then_kubernetes() { in_turn recovery kubernetes; }
+
+faults() { side_by_side all_workloads checker_then_early_upgrades late_upgrades_then_the_next recovery_then_kubernetes; }
 
 # Both of these compile the package for viem.
 typescript_then_evm_tools() {
