@@ -10,7 +10,8 @@ every chain's owner had to rebuild at that moment. That was an earlier study's r
 | a staged program takes over the sockets, on all nodes at once | 1,490, 1,783, 1,424 | no |
 | **messages that can be extended, and one host at a time** | 526, 836 | yes |
 
-With no upgrade at all, the first second of those runs had waits of 279 and 389 ms, so the second row says little about the goal of 200 ms.
+With no upgrade at all, the first second of those runs had waits of 279 and 389 ms, so the second row says little about the goal of 200 ms. At 100 bundles a second the longest waits were
+745, 734 and 2,587 ms. In that last run the machine's load was 420, and bundles waited 2 s before the upgrade began. Every bundle committed in every run. No quiet machine has been measured.
 
 The loser is "Try a staged program that takes over a node's sockets". At a signal each process became its program again, and kept its listeners. It was given every advantage: no state was saved, and no slot was agreed.
 It still lost, for three reasons. Go's TLS cannot hand a connection's keys to another program, so all links shake hands again. All nodes load their state at the same moment, so no quorum works meanwhile, and a large state
@@ -48,13 +49,19 @@ A switch of the log marks every chain late, and one amendment lists those that h
 ## The made-up release
 
 `scripts/later-rules` replaces text, and breaks when a line moves. A build tag would need hooks in the released code. `scripts/next-release` instead adds a file to a package, and an overlay renames each declaration
-that the file repeats. It depends on eight names, and a test compiles it. The simulator needs no other build: a node's network says which rules its program knows, and version 7 runs as 6.
+that the file repeats. It replaces nine declarations, and a test compiles it. The simulator needs no other build: a node's network says which rules its program knows, and version 7 runs as 6.
 
 The simulator's first sweep found that executors answered only gateways' questions, so no chain ever switched. One seed in 600 then missed the limit on the calm, because storage took 14 s to get ready after restarts, before two patiences could begin.
 The check now waits for ready nodes first. All seven planted bugs were caught within 50 seeds.
+Of 250 further seeds one failed, before any switch: 70001052, in the fast build. A storage node crashed late in the storm, beside a lying gateway, and was not ready 240 slots later, with a batch life of 244. That is the likely cause, and was not confirmed.
 
 ## The last outage
 
 Restarting all nodes of 0.5.0 at once cost 5.18 and 5.24 s. We suspected the executors' start, but they were ready after 3.4 s. The old gateway waited its full 5 s for answers that could not come. It keeps nothing, so the
 manual's command kills it, which gave 4.43 and 3.47 s. Up to 2 s of that is the roll call, which waits for the one chain that the script leaves on the old release.
 The command for systemd itself was not run.
+
+## The time of the older upgrades
+
+`scripts/upgrade 9e40df52 rolling` took 241 s, and 247 s with overlapping builds, 512 resends at once in place of 64, and parallel fetches. So those gained nothing on four crowded cores. Each verification sends over 20,000 submissions again, at about 500 a second.
+The next suspect is the client, which sends one signer's parsed bytes one at a time if they are in different lanes.
