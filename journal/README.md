@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, what was tried, and why one way was chosen. It describes the code of its day, and its figures are of that code.
 The [manual](../README.md#the-manual) describes the present. Each bug that was fixed has an entry too, in [an index of its own](bugs/README.md).
+
 ## Ordering
 
 - [Timeouts, skipping and pace in Simplex](consensus-timing.md)
@@ -28,6 +29,11 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Giving up old slots that no sequencer has](lost-slots.md)
 - [Taking back lost slots, and other tests on real processes](bugs/lost-slots-taken-back.md)
 - [What a node's return costs](returns.md)
+- [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), and [trains at the peak](trains-at-peak.md)
+- [Across regions: a lead that lasts](lasting-leader.md)
+- [Committees of 31 and 100](large-committees.md)
+- [A brief in place of the overview](briefs.md)
+- [Upgrades without an outage](upgrades-without-an-outage.md)
 
 ## Storage
 
@@ -40,6 +46,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [A storage node whose return does not depend on the log's age](storage-backfill.md)
 - [How many nodes may depend on one archive](shared-archives.md)
 - [Who checks that a node can be replaced](guarding-replacements.md)
+- [History in certified packs](packs.md)
 
 ## Bundles
 
@@ -55,6 +62,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Time and versions must not go back for a call](time-and-holds.md)
 - [A sender's order is signed](senders-order.md)
 - [A bound on remembered ids, in the rules](bound-on-ids.md)
+- [Withdrawing from a bundle whose chain is dead](withdrawals.md)
+- [A query's answer as a message](answers.md)
 
 ## Executors and state
 
@@ -107,6 +116,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [When the client leaves a gateway](client-failover.md) (partly replaced by [one way to try again](spares.md))
 - [One kind of spare, and gateways that stutter](spares.md)
 - [Leaving a slow gateway](slow-gateways.md)
+- [One gateway for a signer whose bundles wait](one-gateway-for-a-signer.md)
 - [A sender's order as one state machine](order-as-one-state-machine.md), and [in TypeScript](order-in-typescript.md)
 - [Reaching a gateway from ordinary places](reaching-a-gateway.md)
 - [Observers](observers.md)
@@ -118,6 +128,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [An explorer that costs the same for any number of viewers](explorer.md)
 - [One verdict on the network's health](one-verdict.md)
 - [What an author installs](installing.md)
+- [Running in Kubernetes](kubernetes.md)
 
 ## Applications
 
@@ -127,7 +138,9 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Migrating a chain's state](migrations.md)
 - [Accounts apart from their keys](accounts.md)
 - [New chains are closed until they have their keys](closed-chains.md)
-- [Assets](assets.md)
+- [Assets](assets.md), and [one kind of money on every chain](one-kind-of-money.md)
+- [The port](port.md)
+- [Sessions with payees and periods](limited-sessions.md)
 - [Scheduled calls](scheduled-calls.md)
 - [Errands: programs as parties](errands.md)
 - [The order book in keys and values](order-book.md)

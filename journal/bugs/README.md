@@ -6,10 +6,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
+- [viem gave a leg's call the receipt of an earlier one](a-leg-gets-an-earlier-legs-receipt.md)
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
+- [A shared finalization skipped the check of its epoch](a-shared-finalization-skips-the-epoch.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
 - [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
@@ -443,6 +445,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Removing all of `[clients]` revoked no key](removed-block-revokes-no-key.md)
 - [A renamed field left stale rows in the index](renamed-field-leaves-stale-rows.md)
 - [A stall of the disk during a repair ended a sequencer](repair-ends-a-sequencer.md)
+- [A follower on a thin link never caught up](repeats-look-like-silence.md)
 - [A replaced key owns its account on a later chain](replaced-key-owns-a-later-chain.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
 - [A replay that found no room left its gap for ten minutes](replay-rests-after-a-full-disk.md)
@@ -499,6 +502,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
 - [A silent link was taken for a slow one](silence-counts-as-slowness.md)
+- [Silent backers of a lost train never gave its views up](silent-backers-never-give-up.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)
 - [With a storage node down, a forfeit came before the give-up](silent-storage-admits-an-early-forfeit.md)
 - [The simulated owner skipped a step of giving batches up](simulated-owner-skips-a-step.md)
