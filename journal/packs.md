@@ -160,6 +160,7 @@ another cause, which has nothing to do with packs: two emptied nodes each wait f
   it has each stripe that it signed for, and its shards of every unpacked slot. Each run ends by cutting off as many nodes as the margin, and reading every saved submission back.
 - **`plant/packs.toml`** has a bug for each rule.
 - **`storage/packing`** runs real sequencers and storage nodes with packs of several rows, which the simulator's small traffic never makes.
+- **`go test ./internal/fixture -run Packed -packs`** packs each release's history, removes every shard, and reads and audits it all.
 - **`scripts/recovery/run packs-`** loses five of twelve archives twice, and restores a whole network from seven. With `WEED` set, the archives are buckets of a real S3 server.
 
 ## What remains
@@ -167,19 +168,21 @@ another cause, which has nothing to do with packs: two emptied nodes each wait f
 Before packs are the default:
 
 1. **Somebody else tries to lose data.** The likeliest places are a recovery beside a release in flight, a broken pack beside a new index, and old archives' pages beside packed slots.
-2. **Open and pack each release's fixture.** Only today's archives have been packed.
+2. **Measure the peak.** `bytes-at-peak` and `bytes-of-small` have not run on an idle machine, so every figure above is the format's or an estimate. Nor has a page of old history been timed: each node that is asked reads two frames for it.
+   Certificates are ordered one after another, about two a second, which sets how fast a long history is packed.
 3. **`status` and the guard on upgrades** still count four holders for a group that is out of use, and for a zone's loss. `status` does not name a member that withholds receipts.
 4. **A log with `lost_slots`** makes no further pack, since packs adjoin and need their blocks.
 5. **A sequencer that lies can pad a block's proof** with true descendants, which a builder then keeps.
 6. **The catalog is in memory,** at 120 bytes a pack, and a start reads all of it. A year at 100 slots a second has 3 million. The index has the same list, so reads could go there. A new disk reads one block for each pack.
 7. **Stripes on a disk stay there** once the node gets an archive. Chunks are read one at a time, so count the requests before a cold class is recommended.
+8. **An archive that locks its objects** cannot mend a damaged stripe, whose name is fixed.
 
 Then, with paths under `internal/`:
 
 | step | touches | deletes |
 |---|---|---|
 | Turn packs on, and add the operator's command for old files | `node/archive.go`, `layout`, `cli`; the manual's pages on archives, faults and recovery; the changelog | the setting. Once shards may wait on the disks: `storage/turns.go`, `fold.go`, `sweep.go` and `archive_need.go`. `pages.go`, `adopt.go`, `salvage.go` and `twins.go` shrink to one reader of old archives |
-| Serve old blocks from packs, so that sequencers keep no archive. The walk back through the blocks then needs them from packs too, as does a builder after a recovery | `sequencer/store.go`, `history.go` and `pagefetch.go`; `storage/packing/read.go` | the archive's part of `sequencer/scrub.go` and `inherited.go` |
+| Serve old blocks from packs, so that sequencers keep no archive. The walk back through the blocks then needs them from packs too, as does a builder after a recovery. A sequencer's page also starts with the ledger's state, which no pack has | `sequencer/store.go`, `history.go` and `pagefetch.go`; `storage/packing/read.go` | the archive's part of `sequencer/scrub.go` and `inherited.go` |
 | Archive outcomes once, in files of fixed ranges that are named by their content | `executor/history` | `executor/history/move.go` and `salvage.go`. No log then archives, so `disklog/archiver.go`, `move.go`, `doubts.go`, `round.go`, `scrub.go`, `standin.go`, `succession.go`, `takeup.go` and `twins.go` go, and the writing half of `catalog.go` |
 | Feed each zone's executors from its own shards | `gateway/batching`, `storage/intake.go`, `node/pairing.go`, a new `wire/message_zones.go` | |
 | Build a copy of each pack in each zone | `storage/packing` | |
