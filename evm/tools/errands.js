@@ -52,8 +52,8 @@ export default function addTests() {
     const [depth, value] = [parseEther("100000"), parseEther("100")];
     const crossing = { from: home, to: market, token: usd.address };
     const funding = { ...crossing, account: home.address, accountThere: market.address, value: depth };
-    const { legs } = await harborline.sendBundle(home, await harborline.bridgeBundle(funding));
-    await market.waitForTransactionReceipt({ hash: legs[1].transactions[0] });
+    await harborline.sendBundle(home, await harborline.bridgeBundle(funding));
+    await until(t, async () => (await market.read(usdThere, "balanceOf", market.address).catch(() => 0n)) === depth);
     const factory = await market.deploy(require("@uniswap/v2-core/build/UniswapV2Factory.json"), zeroAddress);
     const Router = require("@uniswap/v2-periphery/build/UniswapV2Router02.json");
     const router = await market.deploy(Router, factory.address, zeroAddress);

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { exec, execFileSync, spawn } from "node:child_process";
+import { exec, execFile, spawn } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
@@ -36,7 +36,8 @@ export default function addTests() {
     process.on("exit", () => anvil.kill()); // the port outlasts this test
     anvil.unref();
     await until(t, () => fetch(rpc).then(Boolean, () => false));
-    execFileSync("go", ["build", "-o", network.folder, "./cmd/harborline-port"], { cwd: evmModule });
+    // A build that blocked this thread would time out the requests of the tests beside this one.
+    await promisify(execFile)("go", ["build", "-o", network.folder, "./cmd/harborline-port"], { cwd: evmModule });
     const { contract: port, token, asset, accounts } = await network.run("harborline-port", "up", "--rpc", rpc);
     const home = Number(asset.split("@")[1]);
     const [trader, maker] = accounts.map(({ key }) => {
