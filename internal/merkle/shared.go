@@ -62,6 +62,19 @@ func (t Shared[V]) Len() int { return t.count }
 // Root is that of a Tree over the same leaves.
 func (t Shared[V]) Root() sig.Hash { return t.top.hash }
 
+// At returns a leaf's value.
+func (t Shared[V]) At(index int) V {
+	n := t.top
+	for count := t.count; count > 1; {
+		if left := leftCount(count); index < left {
+			n, count = n.left, left
+		} else {
+			n, index, count = n.right, index-left, count-left
+		}
+	}
+	return n.value
+}
+
 // Prove returns a leaf's value, and the siblings on the way up from it.
 func (t Shared[V]) Prove(index int) (V, []sig.Hash) {
 	n, at := t.top, bits.Len(uint(t.count-1))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
 	"harborline.example/harborline/internal/sig"
@@ -42,6 +41,7 @@ type feed struct {
 	lazyOwed   bool // it has since lazyServed
 	lazyServed time.Time
 
+	backlog backlog
 	outbox  []dueSlice
 	macList []wire.VoteMAC // room for one receiver's MACs
 }
@@ -58,7 +58,7 @@ type subscription struct {
 	// through is the last slot of the newest train that it had a slice of. Reads ask about that slot, and hints build on it.
 	through wire.Slot
 	pace    wire.Pace // as it was last told
-	reading bool      // waits for a page
+	waiting bool      // for a page, or for its turn in the backlog
 	ended   bool
 	awake   bool
 }
@@ -163,8 +163,15 @@ func (f *feed) wakeConcerned(entry *ledger.Entry) {
 	}
 }
 
-// endTurn serves the lazy followers, if it is their time.
 func (f *feed) endTurn(now time.Time) (deadline time.Time) {
+	if deadline = f.serveLazy(now); f.backlog.endTurn() {
+		return now
+	}
+	return deadline
+}
+
+// serveLazy serves the lazy followers, if it is their time.
+func (f *feed) serveLazy(now time.Time) (deadline time.Time) {
 	lazyPause := mostLazyPause
 	if f.grown {
 		f.grown, lazyPause = false, leastLazyPause
@@ -201,7 +208,11 @@ func (s *subscription) lacksAmendments(head *ledger.State) bool {
 func (f *feed) serve(s *subscription) {
 	head := f.store.state
 	for s.scanned < head.LastSlice(s.Topic) {
-		if s.reading || !s.hasRoom() {
+		if s.waiting || !s.hasRoom() {
+			return
+		}
+		if !f.hasTimeFor(s) {
+			f.postpone(s)
 			return
 		}
 		s.scanned = f.quiet.skip(s.Topic, s.scanned)
@@ -220,10 +231,25 @@ func (f *feed) serve(s *subscription) {
 	}
 }
 
+// hasTimeFor reports whether this turn may look at a subscription's next slot. It always may at the newest.
+func (f *feed) hasTimeFor(s *subscription) bool {
+	return f.backlog.hasRoom() || s.scanned+1 >= f.store.state.Slot
+}
+
+func (f *feed) postpone(s *subscription) {
+	s.waiting = true
+	f.backlog.add(s.node, func() {
+		if s.waiting = false; !s.ended {
+			f.serve(s)
+			f.flush()
+		}
+	})
+}
+
 func (f *feed) read(s *subscription) {
-	s.reading = true
+	s.waiting = true
 	f.store.onward(s.node, s.scanned+1, func(p *page) {
-		if s.reading = false; s.ended {
+		if s.waiting = false; s.ended {
 			return
 		}
 		if p == nil { // the topic may have nothing in the pages that cannot be read
@@ -232,7 +258,7 @@ func (f *feed) read(s *subscription) {
 		}
 		// Going through an old page without a word would look like silence, so its last slot is always sent.
 		if last := p.entries[len(p.entries)-1]; s.scanned < last.Slot() {
-			if f.scan(s, p); s.told < last.Slot() && s.hasRoom() {
+			if f.scan(s, p); s.scanned == last.Slot() && s.told < last.Slot() && s.hasRoom() {
 				f.send(s, last)
 			}
 		}
@@ -246,61 +272,11 @@ func (f *feed) read(s *subscription) {
 
 func (f *feed) scan(s *subscription, p *page) {
 	for _, entry := range p.from(s.scanned + 1) {
-		if !s.hasRoom() {
+		if !s.hasRoom() || !f.hasTimeFor(s) {
 			return
 		}
 		if s.scanned = entry.Slot(); entry.Touches(s.Topic) {
 			f.send(s, entry)
 		}
 	}
-}
-
-func (f *feed) findSlice(from wire.NodeID, ask *wire.AskSlice) {
-	slot := cmp.Or(ask.Slot, f.store.state.Slot)
-	if begins, ok := f.begins(ask.Topic); !ok || slot <= begins || slot > f.store.state.Slot {
-		return
-	}
-	if ask.Slot != 0 {
-		ask.Changes = wire.NoAmendments
-	}
-	f.store.with(from, slot, func(p *page) {
-		if p != nil {
-			entry := p.from(slot)[0]
-			found := &wire.FoundSlice{ProvenSlice: *entry.Prove(ask.Topic)}
-			found.Amendments = f.amendments(entry, ask.Changes)
-			f.cfg.Send(found, from)
-		} else {
-			f.tellIfLost(from, ask.Topic, slot)
-		}
-	})
-}
-
-// slotLostRules is the first version of the rules under which every gateway can read a SlotLost.
-const slotLostRules = 5
-
-func (f *feed) tellIfLost(asker wire.NodeID, topic wire.ChainID, slot wire.Slot) {
-	if asker.Role == wire.RoleGateway && f.cfg.LostSlots.Has(slot) && f.cfg.Network.RulesAt(f.store.state.Slot) >= slotLostRules {
-		f.cfg.Send(&wire.SlotLost{Topic: topic, Slot: slot}, asker)
-	}
-}
-
-// findSlices goes back as far as the slot's page does, so that one question costs at most one read.
-func (f *feed) findSlices(from wire.NodeID, ask *wire.AskSlices) {
-	if begins, ok := f.begins(ask.Topic); !ok || ask.Slot <= begins || ask.Slot > f.store.state.Slot {
-		return
-	}
-	f.store.with(from, ask.Slot, func(p *page) {
-		if p == nil {
-			f.tellIfLost(from, ask.Topic, ask.Slot)
-			return
-		}
-		found := new(wire.FoundSlices)
-		for slot, size := ask.Slot, 0; slot > p.base.Slot && size < wire.FoundSlicesBytes &&
-			len(found.Slices) < wire.MaxFoundSlices; {
-			slice := p.from(slot)[0].Prove(ask.Topic)
-			found.Slices = append(found.Slices, *slice)
-			slot, size = slice.Slice.Prev, size+len(codec.Encode(slice))
-		}
-		f.cfg.Send(found, from)
-	})
 }

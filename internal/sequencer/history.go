@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/codec"
 	"harborline.example/harborline/internal/consensus"
 	"harborline.example/harborline/internal/ledger"
 	"harborline.example/harborline/internal/node"
@@ -29,6 +30,8 @@ type history struct {
 	engine  *consensus.Engine
 	behind  func(peer wire.NodeID) // is told that further slots are to be had
 
+	encoding map[wire.NodeID]bool // an answer for the node
+
 	fetches   []*pageFetch
 	ahead     portions // the requests for new slots
 	verifying [wire.MaxMembers]bool
@@ -52,7 +55,7 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 	send := func() {
 		if !sent {
 			sent = true
-			h.cfg.Send(reply, to)
+			h.send(to, reply, bytes)
 		}
 	}
 	var add func(*page)
@@ -75,6 +78,21 @@ func (h *history) serve(to wire.NodeID, ask *wire.AskHistory) {
 		h.store.onward(to, slot, add)
 	}
 	h.store.onward(to, slot, add)
+}
+
+// send encodes a long answer beside the loop, where it would hold up votes. It does so for one answer at a time to each node. One that
+// asks for more at once is answered on the loop, and its link is then read later.
+func (h *history) send(to wire.NodeID, reply *wire.History, bytes int) {
+	if bytes < turnBytes || h.encoding[to] {
+		h.cfg.Send(reply, to)
+		return
+	}
+	h.encoding[to] = true
+	var encoded wire.PreparedHistory
+	h.cfg.LongWork(func() { encoded = codec.Append(make([]byte, 0, bytes), reply) }, func() {
+		delete(h.encoding, to)
+		h.cfg.Send(&encoded, to)
+	})
 }
 
 // catchUp asks a peer for the next slots. Consensus calls again for as long as some are missing.

@@ -126,8 +126,7 @@ func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 func (w *World) send(from *Node, m wire.Message, seats []wire.NodeID, lazy bool) {
 	data := wire.AppendMessage(nil, m)
 	if w.Watch != nil {
-		switch m.(type) {
-		case *wire.PreparedSlice, *wire.PreparedBrief:
+		if wire.IsPrepared(m) {
 			m = must(wire.DecodeMessage(data))
 		}
 		w.Watch(from, m)

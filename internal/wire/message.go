@@ -47,7 +47,7 @@ func IsBulk(m Message) bool {
 		return size > bulkAnswerBytes
 	case *Shards: // an empty one answers a ping
 		return len(m.Answers) > 0
-	case *History, *Base, *SnapshotPart, *CheckpointPiece, *GenesisPiece, *Records, *FoundSlices, *FoundChunk:
+	case *History, *PreparedHistory, *Base, *SnapshotPart, *CheckpointPiece, *GenesisPiece, *Records, *FoundSlices, *FoundChunk:
 		return true
 	}
 	return false

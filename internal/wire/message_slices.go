@@ -18,6 +18,21 @@ type PreparedSlice struct {
 	Slice  EncodedSlice
 }
 
+// PreparedFind is a PreparedSlice that arrives as a FoundSlice.
+type PreparedFind PreparedSlice
+
+// PreparedHistory is for senders alone. It is the encoding of a History, and arrives as that.
+type PreparedHistory []byte
+
+// IsPrepared reports whether a message arrives as one of another type.
+func IsPrepared(m Message) bool {
+	switch m.(type) {
+	case *PreparedSlice, *PreparedBrief, *PreparedFind, *PreparedHistory:
+		return true
+	}
+	return false
+}
+
 // ProvenSlices gives a shared executor a slot's slices for several of its seats, each of which follows its own chain.
 type ProvenSlices struct {
 	Header   BlockHeader
@@ -36,6 +51,12 @@ func (p *ProvenSlices) Open(part *SlicePart) (*ProvenSlice, error) {
 func (p *PreparedSlice) Code(c *codec.Coder) {
 	p.Proven.codeAround(c, func(c *codec.Coder) { c.Fixed(p.Slice) })
 }
+
+// Code implements codec.Value, but only encodes.
+func (p *PreparedFind) Code(c *codec.Coder) { (*PreparedSlice)(p).Code(c) }
+
+// Code implements codec.Value, but only encodes.
+func (p *PreparedHistory) Code(c *codec.Coder) { c.Fixed(*p) }
 
 // Code implements codec.Value.
 func (p *ProvenSlices) Code(c *codec.Coder) {
