@@ -13,6 +13,8 @@ import (
 type Bundles struct {
 	byID   map[wire.ID]*bundle
 	groups []*group // by ascending slot
+
+	counted []*bundle // of each verdict in the block that is being observed
 }
 
 type bundle struct {
@@ -45,17 +47,41 @@ func (b *Bundles) Observe(parent *State, block *wire.Block) (ended, last []wire.
 			b.count(parent, reports[i].Chain, &reports[i].Verdicts[j])
 		}
 	}
+	var ends, lasts chainSet
+	counted := b.counted
 	for i := range reports {
 		for j := range reports[i].Verdicts {
-			v := &reports[i].Verdicts[j]
-			if lacks := b.byID[v.ID].lacks; lacks == 0 {
-				ended = wire.WithChains(ended, v.Chains...)
+			v, lacks := &reports[i].Verdicts[j], counted[0].lacks
+			if counted = counted[1:]; lacks == 0 {
+				ends.add(v.Chains...)
 			} else if at := bits.TrailingZeros64(lacks); lacks == 1<<at && at < len(v.Chains) {
-				last = wire.WithChains(last, v.Chains[at])
+				lasts.add(v.Chains[at])
 			}
 		}
 	}
-	return ended, last
+	clear(b.counted)
+	b.counted = b.counted[:0]
+	return ends.list(), lasts.list()
+}
+
+// chainSet has a bit for each chain that there can be. A verdict may name others too.
+type chainSet [wire.MaxChains/64 + 1]uint64
+
+func (s *chainSet) add(chains ...wire.ChainID) {
+	for _, id := range chains {
+		if id <= wire.MaxChains {
+			s[id/64] |= 1 << (id % 64)
+		}
+	}
+}
+
+func (s *chainSet) list() (chains []wire.ChainID) {
+	for i, word := range s {
+		for ; word != 0; word &= word - 1 {
+			chains = append(chains, wire.ChainID(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return chains
 }
 
 func (b *Bundles) count(parent *State, chain wire.ChainID, v *wire.Verdict) {
@@ -63,7 +89,7 @@ func (b *Bundles) count(parent *State, chain wire.ChainID, v *wire.Verdict) {
 	if known == nil {
 		known = b.open(parent, v)
 	}
-	if known.lacks == 0 {
+	if b.counted = append(b.counted, known); known.lacks == 0 {
 		return
 	}
 	if v.Reason.Cause != wire.Committed {

@@ -33,6 +33,8 @@ type State struct {
 	registry *wire.Network
 	// slicing is the block's, from which the next one's is made. It is not stored either.
 	slicing slicing
+	// owedSince is no later than any work that a chain has yet to report on. It is zero in a decoded state.
+	owedSince wire.Slot
 
 	lanes  []lane // in the order of CompareLanes
 	topics topics // the overview, then the chains
