@@ -15,7 +15,7 @@ are behind at once. With 400 chains a sequencer has 170 of them, and a leader's 
 
 ## What it gains
 
-In the test, 60 executors that are 100 slots behind ask at one moment for their slices, and for 48 single slots each. The longest turn sent 8,940 slices, and now sends at most 256. All are still served, in order.
+In the test, 60 executors that are 100 slots behind ask at one moment for their slices, and for 48 single slots each. The longest turn sent 5,220 slices, and now sends at most 256. All are still served, in order.
 No run on real processes has measured it, and the return to the full rate after a power cut of many machines has not been measured again.
 
 ## What is left
