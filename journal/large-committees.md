@@ -19,6 +19,22 @@ Receivers already check the signature when a MAC is missing, so this changes no 
 The price is processor time at every receiver. Across regions it is also one crossing, since a sequencer takes a relayed receipt only by its MAC. A forged one would otherwise use up its signer's one try.
 The earlier study tried a proposal for each voter, with only that voter's MACs. It took four times as long to build, and certificates stayed large.
 
+## On one machine, that costs more than it saves
+
+`large-committee` has 31 sequencers, of which one is killed, at 10,000 a second on 32 vCPUs. It was cut to 12 or 13 s. These are the bundles' median and p99 in ms of every run, and busy cores.
+The first three runs of the first two rows alternated. The others are single runs of a later commit, with switches that were not kept.
+
+| MACs | bundles | sequencers | executors |
+|---|---|---|---|
+| all, as before | 86, 631; 74, 255; 68, 255; 67, 243 | 10.7 to 11.6 | 6.2 to 7.2 |
+| none, as now | 96, 340; 91, 323; 88, 194; 86, 177; while profiled 100, 524 | 10.0 to 11.3 | 8.4 to 8.9 |
+| none, and votes read once a millisecond | 90, 311 | 10.1 | 8.3 |
+| only those of votes, for followers | 73, 258; read once a millisecond 77, 168 | 12.7; 11.2 | 6.0; 5.8 |
+| all, with a proposal for each voter | 69, 264; 65, 258; read once a millisecond 69, 244 and 73, 265 | 10.2 to 10.8 | 6.1 to 6.4 |
+
+Every bundle committed, but for 0.17% in the first run. **No variant meets the p99 of 150 ms, and without MACs the median is 20 ms longer.** Bytes are free on loopback, and 120 executors each check 21 votes on the same processors.
+Between operators the bytes count, and each follower has its own processor. The votes' MACs would there be 19 KB to each of 30 peers in a slot with 400 chains. So none are made, but that choice rests on arithmetic, and on no run between machines.
+
 ## Resends that feed themselves
 
 [Trains](trains.md) had already mended the absent member: followers are told who is skipped. What was left is that anything late went to all, and each receiver checks what it gets.
