@@ -82,7 +82,7 @@ The next things to try are to save a large first state once, so that no start ru
 On a small network the clients' budget also held what waited to 12,000 submissions. Why service takes 2 s and more after the last chain has caught up is not traced.
 
 **Shared executors** began their seats one by one, each in a turn of its own, behind the seats that were loading. On a crowded machine the last began after 2 s, and the log waits for it. They now begin in one turn.
-Before that, `crash-under-load` on 6 cores had a `recovery_ms` of 3,992, 4,223 and 3,759, of which the log stood for about 2.2 s.
+Before that, `crash-under-load` on 6 cores had a `recovery_ms` of 3,992, 4,223 and 3,759, of which clients saw no slot for about 2.2 s. What the change gains is not measured.
 
 ## Handing over at a stop
 
