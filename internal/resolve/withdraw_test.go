@@ -80,8 +80,10 @@ func TestADeadChainsBundlesAbortNoOthersAtAPool(t *testing.T) {
 					others = append(others, s.send(byte(100+len(others)), 3, legs{1: {set(0, 2)}, 3: nil, 4: nil}))
 					doom(later)
 				}
-				s.run(40)
-				return s.endings(others)["committed"] == 20
+				s.run(20)
+				prompt := s.endings(others)["committed"] == 20
+				s.run(20) // the pinned sums cover these slots too
+				return prompt
 			})
 		})
 	}
