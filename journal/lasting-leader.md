@@ -22,6 +22,9 @@ a bundle that waits for a far chain makes leaders slow down anyway. Whole trains
 **The bound on a censor** needs no agreement on who is to blame. Once all honest sequencers have held something for four timeouts, no block gets a quorum unless it orders that or passes the lead on in turn, and one of three
 views in turn is honest. A voter sends the thing itself to the leader, and no complaint. So a gateway that keeps a certificate from the leader alone deposes nobody. A leader with no room passes the lead on by itself.
 
+A second review found that a lasting liar could still leave out changes of members and the nonces of restarted sequencers, for good. Timing each kind would need a way to pass each on. So the lead also goes round for three blocks in
+every 4,096, which covers every kind. That is about a minute at full pace, and its cost was reckoned and not measured.
+
 ## Figures
 
 These are simulated p99s in ms, for `go test ./internal/gateway -v -run TestWaitsOfMixedTraffic`. Syncs and checks take almost no time there. One of the two chains has no seat in the leader's region, unless the row says so.
@@ -31,6 +34,16 @@ These are simulated p99s in ms, for `go test ./internal/gateway -v -run TestWait
 | a lead that lasts, alone | 226 | 321 | 418 |
 | and hints | 222 | 318 | 334 |
 | and a seat of each chain at home | 223 | 239 | 255 |
+
+These are real processes on 32 vCPUs: `scripts/regions network 0 3000 10`, in turn with release 0.5.0. They are the median and the p99s of three runs, in ms. No proof was late and no view failed.
+
+| | bundles | transactions | wanted |
+|---|---|---|---|
+| release 0.5.0 | 342; 462, 461, 461 | 239; 348, 346, 344 | |
+| two of eight chains without a seat at home | 281; 347, 346, 343 | 222; 246, 252, 244 | 350 |
+| `SEATS=home` | 239; 321, 306, 303 | 222; 258, 247, 244 | 300: **missed** |
+
+The tail with every seat at home is 50 ms above the simulator's, and is not traced.
 
 ## What lost, and wrong guesses
 

@@ -140,5 +140,6 @@ have chosen every next leader, so only a spoilt view counts, and the pauses afte
 - The peak: win back the processor time, and remove the client's wait for two gateways.
 - The guard on replacements and the audit could read the lists of signers.
 - `consensus` is not split into packages. The waits of 3/8, the thresholds for spare time and the doubt's times are first choices, and have not won paired runs.
+- Of 500 new seeds, 91000180 broke `drops_abort_nothing`: with links of 40 ms and dropped blocks, a bundle was withdrawn as overdue. It is not traced.
 - Seed 1000007123 once left a bundle without an answer for 20 s. A lying gateway had ordered it with a spoilt leg for a chain that lies and lags for good, so gateways shed each resend until its expiry.
   The simulator excuses that only if the leg is missing altogether. Trains only moved the schedule.

@@ -29,11 +29,12 @@ func governedCluster(t *testing.T, seed uint64) *cluster {
 	return c
 }
 
+// proposeHandover sends the same change each time, as a gateway does.
 func (c *cluster) proposeHandover() {
 	seat := c.Network.Entry(c.sequencers[3].ID)
 	seat.Member = wire.Member{Key: successorKey.Public(), Address: "successor:7400"}
 	change := &wire.SignedChange{Change: wire.Change{
-		Revision: c.sequencers[0].Learnt().LineupRevision() + 1, Expiry: wire.TimeOf(c.Now().Add(time.Hour)), Seat: &seat,
+		Revision: c.sequencers[0].Learnt().LineupRevision() + 1, Expiry: wire.TimeOf(c.Now().Truncate(time.Hour).Add(time.Hour)), Seat: &seat,
 	}}
 	change.Approve(c.Network, admin)
 	c.gateway.cfg.Send(change, c.Network.Sequencers().Nodes...)
