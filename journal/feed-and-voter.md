@@ -18,6 +18,8 @@ are behind at once. With 400 chains a sequencer has 170 of them, and a leader's 
 In the test, 60 executors that are 100 slots behind ask at one moment for their slices, and for 48 single slots each. The longest turn sent 5,220 slices, and now sends at most 256. All are still served, in order.
 No run on real processes has measured it, and the return to the full rate after a power cut of many machines has not been measured again.
 
+**A wrong guess** was that lazy followers could queue too. Each seat of a shared standby then got its slices in messages of its own, and a slot at a million a second sent 1,045 KB in place of 967.
+
 ## What is left
 
 A new slot still costs the loop a write for each follower that it concerns. Past some hundred of those, a tier of relays would take that off the voter's machine. Followers verify slices, so a relay needs no trust.

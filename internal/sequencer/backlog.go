@@ -6,8 +6,9 @@ import (
 	"harborline.example/harborline/internal/wire"
 )
 
-// A follower that is up to date gets a new slot in the turn in which that becomes final. All else that followers want can wait for
-// a vote: old slices, the slices of the lazy, and answers. So each turn has room for only so much of it, and the rest takes further
+// A follower that is up to date gets a new slot in the turn in which that becomes final, or a little later if it is lazy.
+// All else that followers want can wait for
+// a vote: old slices, and answers. So each turn has room for only so much of it, and the rest takes further
 // turns, between which the node reads its links and votes.
 
 // Room is counted in bytes, each of which takes about a nanosecond to encrypt and send. A slice costs some more, and so does

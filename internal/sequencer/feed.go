@@ -17,6 +17,8 @@ const (
 	// Lazy followers get their slices together, with the first slot after leastLazyPause: at full pace one write in four
 	// slots. If no slot comes, they get them after mostLazyPause.
 	leastLazyPause, mostLazyPause = 56 * time.Millisecond, 80 * time.Millisecond
+	// lazySlots come in that time at the quickest pace of the default interval.
+	lazySlots = 20
 )
 
 // feed serves slices to followers. Each seat has at most one subscription, which holds no data: a slow reader is
@@ -231,9 +233,11 @@ func (f *feed) serve(s *subscription) {
 	}
 }
 
-// hasTimeFor reports whether this turn may look at a subscription's next slot. It always may at the newest.
+// hasTimeFor reports whether this turn may look at a subscription's next slot. It always may for one that is up to date, so that
+// the seats of a shared executor get a slot in one message.
 func (f *feed) hasTimeFor(s *subscription) bool {
-	return f.backlog.hasRoom() || s.scanned+1 >= f.store.state.Slot
+	behind := f.store.state.Slot - s.scanned
+	return f.backlog.hasRoom() || behind <= 1 || (s.Lazy && behind <= lazySlots)
 }
 
 func (f *feed) postpone(s *subscription) {
