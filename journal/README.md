@@ -33,6 +33,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
 - [A brief in place of the overview](briefs.md)
+- [Serving followers without holding up a vote](feed-and-voter.md)
 - [Upgrades without an outage](upgrades-without-an-outage.md)
 
 ## Storage
