@@ -59,6 +59,15 @@ Runs of 6 to 11 s, with all the changes. The host kept the processors waiting fo
 Three pairs just before, without the first change, had 100, 126 and 85 at `peak` against 92, 118 and 102, which is 0.98. So the p99 is level within the noise, and not shown to be as good. The 321 was not traced.
 A load begins with whole trains, until the executors next judge their machines. That weighs more in runs as short as these.
 
+A last series at `peak` met a very busy host, which kept the processors waiting for 39 to 189 s in each run of the release, and for 41 to 220 s on average in the others. So it compares little, but it points at the executors' tail.
+
+| | bundles' p99 | wakeups for each submission |
+|---|---|---|
+| 9e40df52 | 379, 946, 237 | 1.90, 1.89, 1.92 |
+| now | 1,391, never (41% committed), 682 | 2.07, 2.80, 2.13 |
+| with every call routed by its chain | never (97% committed), 771, 160 | 2.14, 2.04, 2.10 |
+| now, with no tail written | 119, 402, 131 | 2.04, 1.92, 1.93 |
+
 ## What lost
 
 | | result |
