@@ -223,8 +223,8 @@ evm_tools() {
 	evm/tools/run
 }
 
-# These have rates that a small machine can carry. full-small is named for its submissions, and fills a large one.
-small_workloads() { find workloads -name '*-small.toml' ! -name full-small.toml | sort; }
+# These have rates that a small machine can carry. The two that are left out are named for their submissions, and need a large one.
+small_workloads() { find workloads -name '*-small.toml' ! -name full-small.toml ! -name bytes-of-small.toml | sort; }
 
 # Each fault workload on real processes.
 workloads() {
