@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"encoding/json"
 	"fmt"
@@ -30,6 +31,7 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
+	"harborline.example/harborline/internal/layout"
 	"harborline.example/harborline/internal/localnet/localnettest"
 )
 
@@ -169,6 +171,11 @@ func (r *rig) signal(signal syscall.Signal, names ...string) {
 			_ = syscall.Kill(-r.running[name].Process.Pid, signal) // it may just have ended
 		}
 		<-r.ended[name]
+		// Its children end a moment later, and a new start would find their folders in use.
+		pattern := map[string]string{"network": "net/nodes/*", "port": "net/chains/port/executor-*"}[name]
+		folders, err := filepath.Glob(r.path(cmp.Or(pattern, name+"/observer")))
+		require.NoError(r, err)
+		r.until("the children of "+name+" have ended", func() bool { return !slices.ContainsFunc(folders, layout.InUse) })
 	}
 }
 
