@@ -9,6 +9,9 @@ import { sentAfter } from "./order.js";
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
 
+/** From "Withdrawals" in docs/execution.md: the first age at which the verdict of a leg that does not decide can be overdue. */
+const OVERDUE_SLOTS = 16;
+
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 
 export const historyChecks = {
@@ -132,7 +135,7 @@ export const historyChecks = {
           conflict:
             slot - place.slot >= setup.patience || (cause === "conflict" && needsNoWait(evidence, story, outcome)),
           overtaken: sentAfter(evidence, story).some((later) => comparePlaces(later.place, place) <= 0),
-          timeout: slot - place.slot >= setup.deadline,
+          timeout: slot - place.slot >= (chains.length > 1 && culprit !== decider ? OVERDUE_SLOTS : setup.deadline),
         };
         expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });
       }
