@@ -16,13 +16,16 @@ func TestSourceHasAllThatAuthorsBuildAndNoTests(t *testing.T) {
 		`{{range .EmbedFiles}}{{$p}}/{{.}} {{end}}{{end}}`
 	list, err := exec.Command("go", "list", "-deps", "-f", files, "./app/...", "./apps/...", "./client", "./executor", "./observer").Output()
 	require.NoError(t, err)
-	require.Contains(t, string(list), "internal/resolve/chain.go")
+	require.Contains(t, string(list), "internal/executor/resolve/chain.go")
 	for name := range strings.FieldsSeq(string(list)) {
 		if name = strings.TrimPrefix(name, "harborline.example/harborline/"); !strings.HasSuffix(name, "_test.go") {
 			_, err := fs.Stat(Source, name)
-			require.NoError(t, err, "add a pattern to source.go")
+			require.NoError(t, err, "go run ./scripts/source-list")
 		}
 	}
+	require.NotContains(t, string(list), "internal/testing/")
+	_, err = fs.Stat(Source, "internal/testing")
+	require.ErrorIs(t, err, fs.ErrNotExist, "no author needs the benchmark or the simulator")
 	require.NoError(t, fs.WalkDir(Source, ".", func(name string, _ fs.DirEntry, err error) error {
 		require.False(t, strings.HasSuffix(name, "_test.go") || path.Base(name) == "testdata", name)
 		return err

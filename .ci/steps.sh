@@ -136,7 +136,7 @@ build_plain() {
 
 build_race() { go build -race ./cmd/...; }
 
-build_other_json() { GOEXPERIMENT=jsonv2 go build ./internal/cli ./internal/roles; }
+build_other_json() { GOEXPERIMENT=jsonv2 go build ./internal/tools/cli ./internal/process/roles; }
 
 lint() { side_by_side lint_go lint_node; }
 
@@ -146,7 +146,7 @@ lint_go() {
 	GOOS=darwin GOARCH=arm64 go build ./...
 	GOOS=windows go build ./...
 	GOOS=windows go build -C evm ./...
-	GOOS=windows go vet ./client/... ./cmd/... ./internal/api/... ./internal/system # the tests of nodes need Unix
+	GOOS=windows go vet ./client/... ./cmd/... ./internal/process/api/... ./internal/base/system # the tests of nodes need Unix
 	go -C evm mod tidy -diff
 	(cd evm && ../bin/golangci-lint run --timeout 30m ./...)
 }
@@ -176,12 +176,12 @@ computing_tests() { computing_packages | xargs go test -timeout 30m; }
 # Roots must depend neither on which encoding/json a program is built with, nor on the library that checks signatures.
 other_libraries() {
 	GOEXPERIMENT=jsonv2 go test ./app/... ./apps/...
-	GOEXPERIMENT=jsonv2 go test ./internal/resolve -run Toolchain
+	GOEXPERIMENT=jsonv2 go test ./internal/executor/resolve -run Toolchain
 	CGO_ENABLED=0 go test -C evm ./machine
 }
 
 # The tests of these packages run their code on one goroutine, so they can show no race. race_workloads runs the same code on threads.
-unthreaded='/(apps|examples|internal/(consensus|executor/(checkpoint|history)|follower|gateway|ledger|sequencer|simulate|storage|wire))(/|$)'
+unthreaded='/(apps|examples|internal/(core/follower|executor/(checkpoint|history)|gateway|protocol/(ledger|wire)|sequencer|storage|testing/simulate))(/|$)'
 
 # Short mode leaves out the longest runs, which the race detector would slow tenfold.
 race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m; }
@@ -194,20 +194,20 @@ first_live_checks() { side_by_side load_tests live_tests other_json lint_node; }
 later_live_checks() { side_by_side live_race evm_tests typescript_then_evm_tools; }
 
 # These offer load at a fixed rate, which a network that is short of cores has to refuse. So the others give way to them.
-load_tests() { live_packages | grep /internal/bench | xargs go test -timeout 30m; }
+load_tests() { live_packages | grep /internal/testing/bench | xargs go test -timeout 30m; }
 
-live_tests() { live_packages | grep -v /internal/bench | xargs nice -n 5 go test -timeout 30m; }
+live_tests() { live_packages | grep -v /internal/testing/bench | xargs nice -n 5 go test -timeout 30m; }
 
 evm_tests() {
 	go test -C evm ./...
 	go test -C evm -race -short ./...
 }
 
-other_json() { GOEXPERIMENT=jsonv2 go test ./internal/fixture; }
+other_json() { GOEXPERIMENT=jsonv2 go test ./internal/testing/fixture; }
 
 live_race() {
 	live_packages | race
-	go test -race -tags portable ./internal/transport # the poller of systems other than Linux
+	go test -race -tags portable ./internal/process/transport # the poller of systems other than Linux
 }
 
 # The client and the explorer against a running network, in Node and in the browser.

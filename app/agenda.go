@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Agenda is the index of a chain's appointments. Only the executor reads and writes it, on final state, so that calls which schedule

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"strconv"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // OpenAmount is a bundle's declaration of an amount that follows the run: its name, the chain whose leg sets it, and

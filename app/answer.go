@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The built-in call AnswerCall lets one leg of a bundle use what another chain knows. Anyone may make it, so four rules keep it harmless.

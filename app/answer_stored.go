@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // StoredQuery is a steady query that every chain has. It takes a StoredKey, and returns a StoredValue. It runs none of the application's

@@ -27,8 +27,8 @@ import (
 	"reflect"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 type (

@@ -13,8 +13,8 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var alice = apptest.Account("alice")

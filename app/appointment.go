@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"strings"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This is how scheduled calls are stored. It is for executors, and an application never sees it.

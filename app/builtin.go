@@ -1,9 +1,9 @@
 package app
 
 import (
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // lacksBuiltIn reports whether a name is that of a call which every chain has, but only under later rules.

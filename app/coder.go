@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // coder codes an addressable value of one type, in either direction. It is put together once for each table.

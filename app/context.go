@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/slab"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/slab"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Limits of one call or query. Passing one fails it.

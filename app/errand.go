@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Limits of an errand. The limit on state bounds how many are open.

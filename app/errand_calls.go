@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // These are the built-in calls that carry an errand and end it.

@@ -4,9 +4,9 @@ import (
 	"math"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // On a chain whose calls run on gas, an errand's leg is a GasCall too, so that the chain's budget bounds it.

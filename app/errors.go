@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Error is a refusal with a stable code, which clients can act on. Any other error gets the code of ErrFailed.

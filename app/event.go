@@ -1,8 +1,8 @@
 package app
 
 import (
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // legacyEvents is how many a call could emit in release 0.1.0.

@@ -3,7 +3,7 @@ package app
 import (
 	"testing"
 
-	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/base/codec/codectest"
 )
 
 func FuzzStoredValue(f *testing.F) {

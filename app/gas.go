@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // GasCall is a decoded call of a virtual machine. An ordinary application never needs one.

@@ -1,6 +1,6 @@
 package app
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 const (
 	// StateBytesPerKey is what the limit on state counts for each key, besides its bytes and its value's.

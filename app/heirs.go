@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // ErrClosed refuses the calls of a new chain, until it has the keys that its accounts inherit.

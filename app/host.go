@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Host is the state under a call. Executors and the test kit provide it; an application never sees it.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // DecodeJSON reads JSON, such as genesis data, into the value that into points at, by the rules for arguments. Use

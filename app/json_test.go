@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestAllJSONOfACallFollowsItsRules(t *testing.T) {

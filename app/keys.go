@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Every chain but an EVM chain lets an account have further keys. An application needs no code for that.

@@ -1,6 +1,6 @@
 package app
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // Machine is one version of a chain's program, as an executor sees it. An Application is one, and its author never needs this
 // interface.

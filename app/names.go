@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // Tables are variables of a package, and belong to no one Application. A program also has those of the packages that it

@@ -11,8 +11,8 @@ import (
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var (

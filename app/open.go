@@ -1,6 +1,6 @@
 package app
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // openRun is what one run of a leg has done with its bundle's open amounts.
 //

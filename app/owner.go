@@ -1,6 +1,6 @@
 package app
 
-import "harborline.example/harborline/internal/authority"
+import "harborline.example/harborline/internal/protocol/authority"
 
 // IsOwner reports whether a key is among an account's owners on this chain.
 func (v *View) IsOwner(account, key Account) bool {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ReplayWith has the slots under a version of the network's rules, and under all earlier ones, run the calls of old.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/authority"
 )
 
 // A session's calls spend from its allowances, which are counters. One that is limited by payee or by period also reads its limits each

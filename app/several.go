@@ -3,8 +3,8 @@ package app
 import (
 	"math"
 
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The calls of one leg run in turn on one Context. So they share its fuel, its messages and its limits, and fail together.

@@ -8,7 +8,7 @@ import (
 	"reflect"
 	"strings"
 
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // keyspace makes the keys of one table: its name, a slash, and the encoding of a K.

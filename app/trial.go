@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // TryQuery is the query, which every chain has, that runs a Trial and returns a Tried.

@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestAWholeBalanceTravelsThroughAChain(t *testing.T) {

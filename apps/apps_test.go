@@ -15,8 +15,8 @@ import (
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/points"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const funds = 1_000_000

@@ -15,7 +15,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/apps/points"
 	"harborline.example/harborline/client/books"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // usd is the operator's, and its home is payments.

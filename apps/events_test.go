@@ -12,8 +12,8 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // announcer runs calls on chain 1, and returns their events as text.

@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/pinned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 func TestFourthRulesKeepTheirDigests(t *testing.T) {

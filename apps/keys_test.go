@@ -17,7 +17,7 @@ import (
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/authority"
+	"harborline.example/harborline/internal/protocol/authority"
 )
 
 var game, paper, phone = apptest.Account("game"), apptest.Account("paper"), apptest.Account("phone")

@@ -22,8 +22,8 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The digests were recorded with the code of 0.2.0. Roots depend on all that they cover, so they never change.

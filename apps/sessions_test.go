@@ -13,7 +13,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/pinned"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 // subscription lets the key game spend 100, and 10 of usd, for a day.

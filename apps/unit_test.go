@@ -11,7 +11,7 @@ import (
 	"harborline.example/harborline/apps/cards"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
 )
 
 // addInUSD adds a chain whose unit is usd, and checks all books at the end.

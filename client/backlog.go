@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A client that turns to a far gateway has a backlog, and an idle connection, which needs several round trips to reach

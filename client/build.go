@@ -7,8 +7,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"harborline.example/harborline/internal/dryrun"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/dryrun"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // DefaultLifetime is how long a submission may be ordered after it is built, unless its Draft says otherwise.

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestDecidingLeg(t *testing.T) {

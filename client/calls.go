@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // NotBeforeMargin is how far this machine's clock may be ahead of the log, unnoticed, without delaying a submission.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // connection keeps a stream to one gateway open while it is needed. One goroutine connects and receives, and another sends.

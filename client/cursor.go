@@ -3,8 +3,8 @@ package client
 import (
 	"errors"
 
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Rollback says that a recovery of the network, or of the chain, may have taken back outcomes that come before a cursor.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // BenchmarkDispatcher takes submissions of different signers from Send to their end, while 16,000 are open.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // While a client is idle, frozen or asleep, a NAT may forget its connections without a word. So if a stream is silent after such a

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestTheDraftOfAnotherClientsSubmissionBuildsToItsID(t *testing.T) {

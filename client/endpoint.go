@@ -11,10 +11,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harborline.example/harborline/internal/api/egress"
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/api/keyed"
-	"harborline.example/harborline/internal/socket"
+	"harborline.example/harborline/internal/base/socket"
+	"harborline.example/harborline/internal/process/api/egress"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/process/api/keyed"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"harborline.example/harborline/internal/errand"
+	"harborline.example/harborline/internal/protocol/errand"
 )
 
 // ErrandState is what has become of an errand.

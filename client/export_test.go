@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )

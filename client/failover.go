@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

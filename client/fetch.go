@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"harborline.example/harborline/internal/api/sections"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/process/api/sections"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
 )
 
 // greetingPatience bounds a silence before a new stream's first reply. It doubles for a gateway that has missed it.

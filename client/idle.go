@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // An account's empty span takes a page of history to prove, and idle followers are many. So each rests between proofs, and those of

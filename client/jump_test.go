@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func TestAnOutcomeVerifiesThoughTheClockJumpsWhileItIsAwaited(t *testing.T) {

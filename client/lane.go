@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Position is a signed place in a sender's order. A chain aborts a leg as Overtaken if a higher Number of the same signer and

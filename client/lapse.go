@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // withLapse adds the proof that a change needs if it makes a chain take lost batches as empty. It goes by one gateway's newest

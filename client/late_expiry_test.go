@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/proof"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

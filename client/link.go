@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // maxCancels bounds the tags that wait to be cancelled. Past it, the gateway is left to answer them in vain.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A gateway that filters a span cannot prove that it has left nothing out. So a follower of an account goes by that account's signed

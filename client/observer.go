@@ -9,9 +9,9 @@ import (
 	"connectrpc.com/connect"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/api/keyed"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/process/api/keyed"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 	"harborline.example/harborline/proto/harborline/v1/harborlinev1connect"
 )

@@ -11,7 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

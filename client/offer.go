@@ -3,8 +3,8 @@ package client
 import (
 	"sync"
 
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This file gives positions to what is signed before it is sent. Bytes, Challenge and SignWith take no Client, so the offers

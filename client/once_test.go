@@ -11,10 +11,10 @@ import (
 
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/order"
+	"harborline.example/harborline/internal/protocol/order"
 )
 
 // Package order decides whether a call may leave, and at which position. This file tells its book what becomes of each call, and

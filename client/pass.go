@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Pass is a sponsor's leave for one key to write to one chain, as text. It is no secret, since only that key can use it.

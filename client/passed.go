@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A later call can get ahead of a request that a failed gateway may have ordered. If that gateway has not, a copy would only abort as

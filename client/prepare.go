@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dryrun"
+	"harborline.example/harborline/internal/executor/dryrun"
 )
 
 // Prepare is Build after a dry run, which completes the draft. It finds the messages if Messages is nil, and a deciding

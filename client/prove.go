@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/protocol/proof"
 )
 
 // KeyProof shows what one key of a chain's state holds under a root. Anyone who knows that root can check it, without the network.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // path lies between a client and its one gateway.

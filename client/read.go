@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // One read's queries have at most maxReadBytes and maxQueries, so that they fit a frame that is nearly full.

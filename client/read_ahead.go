@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/protocol/proof"
 )
 
 // An abort with a silent chain takes many reads of the log in a row, and all but the newest can be made before the deadline.

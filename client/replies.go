@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/proof"
 )
 
 // replies verifies what comes on one link's stream, and passes it on. Signatures are checked, and callbacks made,

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"harborline.example/harborline/internal/api/sections"
+	"harborline.example/harborline/internal/process/api/sections"
 )
 
 // hearSaved passes a gateway's word that a submission is saved on, once the log bears it out. A gateway that has lied can

@@ -3,8 +3,8 @@ package client
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This file signs a submission as it is sent. Keys sign at the next number of the client's lane, without asking the book, since

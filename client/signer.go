@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // signing is the part of a Submission that its own keys and devices sign. Keys do so only when the bytes are needed, since a

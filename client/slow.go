@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // A busy client leaves a gateway that works, but is slow. It has two kinds of evidence. A gateway stutters if it misses a few

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/proof"
 	pb "harborline.example/harborline/proto/harborline/v1"
 )
 

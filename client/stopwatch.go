@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 // A busy client times one submission at a time at each gateway, from its sending to the word that it is saved. That leaves out the

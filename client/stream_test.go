@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestALoneRequestNeverWaitsAndAnIdleClientHasNoTimer(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Submission is a Draft in its canonical form. Its id never changes. It may be sent any number of

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
+	"harborline.example/harborline/internal/process/api/frame"
 )
 
 const (

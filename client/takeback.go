@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A chain that has lost its state can take the results of some slots back. Executors' signatures do not say whether they were made

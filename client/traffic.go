@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/api/frame"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/api/frame"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This file has what the dispatcher gives to connections, and takes from them.

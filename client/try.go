@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dryrun"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/dryrun"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Describe returns the calls and queries of each chain, verified.

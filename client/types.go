@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 type (

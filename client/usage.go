@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/pass"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/pass"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // passClockSlack is how far behind a submission's start an honest gateway's clock is taken to be at most.

@@ -3,8 +3,8 @@ package client_test
 import (
 	"encoding/hex"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // listing is Bob's newest outcome on chain 2 before the cursor 350.2, as of the final header's slot.

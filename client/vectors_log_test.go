@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/merkle"
-	judging "harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/dispersal"
+	judging "harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // slotTime has the submissions expire in slot 360.

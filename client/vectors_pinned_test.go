@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/pinned"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 // Installed clients sign and verify just these bytes. A file may gain further parts.

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
-	"harborline.example/harborline/internal/wire/wiretest"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/protocol/wire/wiretest"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 var wallet, passkey = wiretest.Wallet, wiretest.Passkey

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/dispersal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // TestVectorsOfWithdrawals pins the race between chain 2's withdrawal and chain 3's yes, which lands in slot 300. Chain 3 lies: it

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"harborline.example/harborline/internal/order"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // EthereumSigner returns the account of an Ethereum address. Name it as a leg's Signer, give the submission's TypedData to

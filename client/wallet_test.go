@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig/sigtest"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig/sigtest"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestSignersOfEveryKindSignTheirOwnCopies(t *testing.T) {

@@ -10,7 +10,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG COMMIT
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X harborline.example/harborline/internal/release.commit=$COMMIT" -o /harborline ./cmd/harborline
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X harborline.example/harborline/internal/base/release.commit=$COMMIT" -o /harborline ./cmd/harborline
 
 FROM scratch
 # For an archive in a bucket.

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/process/daemon"
 )
 
 // Main is the whole of a chain's program, and does not return. Its command "node FOLDER" runs the executor in a folder

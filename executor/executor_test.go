@@ -15,7 +15,7 @@ func TestAChainsProgramLinksOnlyAnExecutor(t *testing.T) {
 	linked := strings.Fields(string(list))
 	require.Contains(t, linked, "harborline.example/harborline/internal/executor")
 	for _, name := range []string{
-		"apps", "apps/bank", "client", "internal/api", "internal/cli", "internal/consensus", "internal/explorer",
+		"apps", "apps/bank", "client", "internal/process/api", "internal/tools/cli", "internal/sequencer/consensus", "internal/process/explorer",
 		"internal/gateway", "internal/sequencer", "internal/storage",
 	} {
 		require.NotContains(t, linked, "harborline.example/harborline/"+name)

@@ -22,32 +22,32 @@ const module = "harborline.example/harborline/"
 // layers go from the bottom up. A package may import only its own layer and those below.
 var layers = [][]string{
 	{
-		"internal/codec", "internal/sig", "internal/merkle", "internal/kv", "internal/tomlfile", "internal/metric", "internal/timing", "internal/socket",
-		"internal/cputime", "internal/durable", "internal/textfile", "internal/slab", "internal/spans", "internal/parallel", "internal/knownbug",
-		"internal/pinned", "internal/release",
-		"internal/display", "internal/system",
+		"internal/base/codec", "internal/base/sig", "internal/base/merkle", "internal/base/kv", "internal/base/tomlfile", "internal/base/metric", "internal/base/timing", "internal/base/socket",
+		"internal/base/cputime", "internal/base/durable", "internal/base/textfile", "internal/base/slab", "internal/base/spans", "internal/base/parallel", "internal/testing/knownbug",
+		"internal/testing/pinned", "internal/base/release",
+		"internal/base/display", "internal/base/system",
 	},
-	{"internal/wire", "internal/proof", "internal/refusal", "internal/authority", "internal/errand"},
-	{"internal/node", "internal/quirk", "internal/speculate", "app"},
+	{"internal/protocol/wire", "internal/protocol/proof", "internal/protocol/refusal", "internal/protocol/authority", "internal/protocol/errand"},
+	{"internal/core/node", "internal/protocol/quirk", "internal/executor/speculate", "app"},
 	{
-		"internal/consensus", "internal/ledger", "internal/dispersal", "internal/retrieval",
-		"internal/resolve", "internal/pass", "internal/state",
-		"internal/disklog", "internal/follower", "internal/quorum", "internal/fitness", "internal/dryrun", "internal/recovery",
-		"internal/inherit", "internal/order", "internal/pack",
+		"internal/sequencer/consensus", "internal/protocol/ledger", "internal/protocol/dispersal", "internal/core/retrieval",
+		"internal/executor/resolve", "internal/protocol/pass", "internal/executor/state",
+		"internal/core/disklog", "internal/core/follower", "internal/gateway/quorum", "internal/core/fitness", "internal/executor/dryrun", "internal/tools/recovery",
+		"internal/protocol/inherit", "internal/protocol/order", "internal/protocol/pack",
 	},
 	{"app/apptest", "apps"},
 	{"internal/sequencer", "internal/storage", "internal/executor", "internal/gateway"},
 	{
-		"proto", "internal/api", "internal/explorer", "internal/health", "client", "internal/transport", "internal/host", "internal/cohost",
-		"internal/agent", "internal/archive", "internal/audit", "internal/indexer", "internal/sim", "internal/sequencer/pool/pooltest",
-		"internal/stall", "internal/courier",
+		"proto", "internal/process/api", "internal/process/explorer", "internal/tools/health", "client", "internal/process/transport", "internal/process/host", "internal/process/cohost",
+		"internal/tools/agent", "internal/process/archive", "internal/tools/audit", "internal/tools/indexer", "internal/testing/sim", "internal/sequencer/pool/pooltest",
+		"internal/process/stall", "internal/tools/courier",
 	},
 	{
-		"internal/layout", "internal/daemon", "internal/roles", "internal/localnet", "internal/scaffold", "internal/backup", "executor",
-		"internal/observer", "observer", "internal/kubernetes",
+		"internal/process/layout", "internal/process/daemon", "internal/process/roles", "internal/tools/localnet", "internal/tools/scaffold", "internal/tools/backup", "executor",
+		"internal/tools/observer", "observer", "internal/tools/kubernetes",
 	},
 	{
-		"internal/bench", "internal/simulate", "internal/cli", "internal/tutorial", "internal/fixture", "cmd", "examples",
+		"internal/testing/bench", "internal/testing/simulate", "internal/tools/cli", "internal/testing/tutorial", "internal/testing/fixture", "cmd", "examples",
 		"scripts",
 	},
 }
@@ -78,7 +78,7 @@ func layerOf(t *testing.T, dir string) int {
 // eachSource visits every Go file of the module but the tests.
 func eachSource(t *testing.T, visit func(path, dir string, file *ast.File)) {
 	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && slices.Contains([]string{"testdata", "node_modules", "dist", "bin", "tools", "evm", ".harborline"}, entry.Name()) {
+		if err == nil && (path == "../tools" || slices.Contains([]string{"testdata", "node_modules", "dist", "bin", "evm", ".harborline"}, entry.Name())) {
 			return filepath.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
@@ -109,7 +109,7 @@ func TestImportsPointOneWay(t *testing.T) {
 			}
 			require.LessOrEqual(t, layerOf(t, target), layerOf(t, dir), "%s imports %s", path, target)
 			if within(dir, []string{"apps"}) > 0 {
-				require.Positive(t, within(target, []string{"app", "apps", "internal/quirk"}), "%s imports %s", path, target)
+				require.Positive(t, within(target, []string{"app", "apps", "internal/protocol/quirk"}), "%s imports %s", path, target)
 			}
 		}
 	})

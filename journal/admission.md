@@ -31,7 +31,7 @@ load at once is flagged for about a second before it settles (an estimate).
 **A wrong guess,** found in the simulator: reopening was paced in slots. With all traffic refused the network idles at
 four slots a second, so a recovered chain still shed 89% three seconds later. It is now paced by the slots' times.
 
-**On processes,** with `go test ./internal/bench/isolation -v -length 20s` (10 s for the first two rows): a chain that
+**On processes,** with `go test ./internal/testing/bench/isolation -v -length 20s` (10 s for the first two rows): a chain that
 runs exactly 600 calls a second is offered 1,000. The machine was shared, with a load average of 25 to 55.
 
 | client | commits in each second, once settled | p50 and p99 of what committed |

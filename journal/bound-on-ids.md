@@ -42,4 +42,4 @@ So a liar would shut out all bundles once it had filled only its share. The shar
 A reserve was tried in the rules' tests, and not kept: past the limit, each gateway could add one short-lived id in a slot, up to an eighth more. Another gateway's transaction then ran beside a flood of transactions.
 But beside a flood of legs its bundle was still skipped, since those had closed its cohort. Gateways would also have to stop refusing for a full chain, and so would save calls that are then skipped, whenever honest load fills it.
 
-The tests are in `internal/resolve/ids_test.go`, `internal/executor/run/room_test.go` and `internal/gateway/ids_test.go`.
+The tests are in `internal/executor/resolve/ids_test.go`, `internal/executor/run/room_test.go` and `internal/gateway/ids_test.go`.

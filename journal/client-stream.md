@@ -20,7 +20,7 @@ was heavily loaded by other work (so compare the rows, and do not trust their si
 We chose 1 ms. It halves the cost, and the second millisecond buys a tenth more for twice the delay. A lone request
 does not wait.
 
-**Ceiling.** `go test -bench Stream ./internal/api` passed 134,000 small or 122,000 2 KB submissions a second (266 MB/s)
+**Ceiling.** `go test -bench Stream ./internal/process/api` passed 134,000 small or 122,000 2 KB submissions a second (266 MB/s)
 through one stream, on the same loaded machine, with outcomes verified and without the gateway's signature checks. A
 client has a stream for each gateway. The largest single cost in the client was the outcomes' Merkle proofs.
 

@@ -24,4 +24,4 @@ Whoever submits a registration without the owner's key leaves a step to the owne
 **A wrong guess.** A second `chain submit` was taken to be harmless. But the first one's calls make the chain owe a report, so until its executors start it is soon shed, and the second failed as `chain_lagging`. Only a busy machine left enough time
 between the two. That refusal now ends the command as a success does, with the step to take if the chain stays closed.
 
-**Tests.** `internal/cli/chain_keys_test.go` on real processes, and `internal/resolve/heirs_test.go` for the rules.
+**Tests.** `internal/tools/cli/chain_keys_test.go` on real processes, and `internal/executor/resolve/heirs_test.go` for the rules.

@@ -4,7 +4,7 @@
 decides capacity. At peak executors made 99 allocations of 32 KB for each. The goal was a fifth of the allocations, and
 half of the time outside signatures. On this path the first is about met. The second is not.
 
-`BenchmarkPath` in `internal/resolve` takes the benchmark's own traffic from section to checkpoint, without signatures,
+`BenchmarkPath` in `internal/executor/resolve` takes the benchmark's own traffic from section to checkpoint, without signatures,
 with half a million users on four chains. It prints its last root, which was the same before and after. Both programs ran at
 the same time on a busy machine, twice; other runs of one program differed by 15%.
 

@@ -180,7 +180,7 @@ With one of five gateways killed, its 11,844 users were served again within 1.3 
 ## Archived history
 
 One chain serves 100 pages of history a second from a bucket that answers in 30 ms, with a median of 51 ms and a p99 of 119. That is one run of
-`go test ./internal/archive -run '^$' -bench ArchivedHistory` on 8 cores. Its executors' allowance of processor time limits it to about 190 a second. The goal is 500.
+`go test ./internal/process/archive -run '^$' -bench ArchivedHistory` on 8 cores. Its executors' allowance of processor time limits it to about 190 a second. The goal is 500.
 
 ## Observers
 

@@ -47,13 +47,13 @@ executor with the old program, and the owner can replace it without its help.
 
 | what | held by |
 |---|---|
-| results and digests of the resolver, with keys, lanes, scheduled calls, skipped ids, migrations and a forfeit | `internal/resolve` |
+| results and digests of the resolver, with keys, lanes, scheduled calls, skipped ids, migrations and a forfeit | `internal/executor/resolve` |
 | results, events, fuel and writes of the bundled applications, assets and ordered tables | `apps` |
-| the bytes and digests of all that the log stores or a node signs for later | `internal/wire` |
-| the log's own state, and the blocks that commit to it | `internal/ledger` |
+| the bytes and digests of all that the log stores or a node signs for later | `internal/protocol/wire` |
+| the log's own state, and the blocks that commit to it | `internal/protocol/ledger` |
 | the clients' vectors, which `-rewrite` could otherwise replace | `client` |
 | an EVM chain's digests, and the records of its bundles | `evm/machine` |
-| stored folders and roots: an era, a pass, sessions, an asset, a call that comes due later, a shared executor and a state on disk | `internal/fixture` |
+| stored folders and roots: an era, a pass, sessions, an asset, a call that comes due later, a shared executor and a state on disk | `internal/testing/fixture` |
 
 Earlier versions have their sums in the tests' text. These are in files, and package `pinned` adds a missing one but never replaces one.
 

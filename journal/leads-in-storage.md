@@ -10,7 +10,7 @@ Reviews had left these as suspicions. "Read" means that we found the remedy in t
 | rot in `owner.json` stops a node | [it shows](bugs/rotten-owner-file.md) |
 | the patrol never forgets damage | it hid [a later loss of that file](bugs/damaged-file-goes-unmissed.md) |
 | the first folder, copied over a used one, brings back `new-disk` and ends a rebuild | no: the index keeps the rebuild. `TestTheMarkOfANewDiskDoesNotEndARebuild` |
-| a test on a real bucket had been changed and never run | all of `internal/archive` passed five times on SeaweedFS |
+| a test on a real bucket had been changed and never run | all of `internal/process/archive` passed five times on SeaweedFS |
 
 ## Read
 

@@ -1,7 +1,7 @@
 # Heavy neighbours on real processes
 
 **Problem.** The bounds beside a heavy user were tested in simulated time, where a gateway's work takes none. So
-`internal/bench/isolation` now runs thirteen kinds beside 400 submissions a second through the same gateway. The figures are the p99
+`internal/testing/bench/isolation` now runs thirteen kinds beside 400 submissions a second through the same gateway. The figures are the p99
 of transactions on the heavy user's chain, from one run each on 18 cores. It is 27 to 39 ms without the neighbour.
 
 | neighbour | at first (ms) | now |

@@ -10,7 +10,7 @@ order for everything, of which signatures take a third or more. So parallel work
 
 ## The steps
 
-`BenchmarkPath/orders` in `internal/resolve` runs 400,000 orders of two million users, 2,000 a slot. Its last root was the
+`BenchmarkPath/orders` in `internal/executor/resolve` runs 400,000 orders of two million users, 2,000 a slot. Its last root was the
 same throughout. The versions of a row ran at the same time on a busy machine; medians of three. Compare only within a row.
 
 | step | µs an order, before and after |

@@ -8,7 +8,7 @@
 
 ## The decision
 
-`internal/health` is the only code that judges. `status` gives it every gateway's answer, and the explorer its own gateway's. Having the explorer ask the
+`internal/tools/health` is the only code that judges. `status` gives it every gateway's answer, and the explorer its own gateway's. Having the explorer ask the
 other gateways would need their API keys and certificates, and a page is one gateway's word anyway.
 
 An executor tells of a migration in its `Fitness`, and a gateway believes that once more executors say so than may lie. Reading the state with a query

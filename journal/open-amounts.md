@@ -31,7 +31,7 @@ And `bank`'s new fields must stay unknown in old slots, whose outcomes hash the 
 
 ## Checks
 
-The random schedules of `internal/resolve` give amounts to up to 80% of their bundles, and a lying chain gives false values.
+The random schedules of `internal/executor/resolve` give amounts to up to 80% of their bundles, and a lying chain gives false values.
 Their oracle knows only plain numbers, and takes them from the log. In the simulator 300 new seeds passed, with 464 such
 commits and 261 false values. It catches four planted bugs within 58 seeds each. Two of those first seemed to be missed,
 since the twin stops before any executor does, under another check's name.

@@ -7,7 +7,7 @@ The first two came from one line, which cleared a request's history when it left
 
 **The missing fact.** The lock-outs all had one cause: the client let calls leave that no later position could keep out together. They were in two lanes, or had no position.
 
-**The decision.** `internal/order` has one list for each signer and chain, one state for each call, and one function, `Next`. It has no clock, lock or goroutine, and holds two invariants:
+**The decision.** `internal/protocol/order` has one list for each signer and chain, one state for each call, and one function, `Next`. It has no clock, lock or goroutine, and holds two invariants:
 
 1. A call leaves only if it keeps out all open calls that left before it. Calls whose callers still wait for them are excepted, since they have no order with it.
 2. All open calls with a position are in one lane. So a key or a device can always follow them, and a wallet can with one new signature.

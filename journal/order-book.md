@@ -12,7 +12,7 @@
 
 The owner's balance is one more in each case. A cancel names its order's price, so no index by id is needed.
 
-**Figures.** `go test ./internal/bench/traffic -bench Exchange -cpu 1`: 200,000 accounts, with JSON decoding, a Go map
+**Figures.** `go test ./internal/testing/bench/traffic -bench Exchange -cpu 1`: 200,000 accounts, with JSON decoding, a Go map
 as the state and garbage collection all on the one core. The load average was 85 to 170 on 32 cores throughout, so
 times varied by half and only the allocation figures are exact.
 

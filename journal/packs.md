@@ -57,7 +57,7 @@ takes and a later one refuses. The bytes would still be there for the older deco
 
 ## The format's figures
 
-`go test ./internal/pack -run '^$' -bench Kept` packs the benchmark's own signed traffic, with 400 submissions in a slot on 40 chains. The blocks are made up, with real votes and a verdict for each leg of a bundle.
+`go test ./internal/protocol/pack -run '^$' -bench Kept` packs the benchmark's own signed traffic, with 400 submissions in a slot on 40 chains. The blocks are made up, with real votes and a verdict for each leg of a bundle.
 Large submissions had 2,009 bytes on average, mostly random padding, and 257 MB in all. Small ones had 377, and 96 MB. Kept bytes include blocks, trees and certificates.
 Speeds are of saved bytes, from one short run at the lowest priority on an overloaded AMD EPYC machine. A build's time includes keeping the stripes in memory. So speeds show only proportions.
 
@@ -160,7 +160,7 @@ another cause, which has nothing to do with packs: two emptied nodes each wait f
   it has each stripe that it signed for, and its shards of every unpacked slot. Each run ends by cutting off as many nodes as the margin, and reading every saved submission back.
 - **`plant/packs.toml`** has a bug for each rule.
 - **`storage/packing`** runs real sequencers and storage nodes with packs of several rows, which the simulator's small traffic never makes.
-- **`go test ./internal/fixture -run Packed -packs`** packs each release's history, removes every shard, and reads and audits it all.
+- **`go test ./internal/testing/fixture -run Packed -packs`** packs each release's history, removes every shard, and reads and audits it all.
 - **`scripts/recovery/run packs-`** loses five of twelve archives twice, and restores a whole network from seven. With `WEED` set, the archives are buckets of a real S3 server.
 
 ## What remains

@@ -5,8 +5,8 @@ would have changed the roots of 450da15 and passed them all. With that release's
 
 | what | holds |
 |---|---|
-| a stopped network, `internal/fixture/testdata/450da15.tar.zst` | the stored formats, the outcomes, and a replay by emptied executors |
-| digests and snapshots in `internal/resolve` | scheduling, limits and reasons |
+| a stopped network, `internal/testing/fixture/testdata/450da15.tar.zst` | the stored formats, the outcomes, and a replay by emptied executors |
+| digests and snapshots in `internal/executor/resolve` | scheduling, limits and reasons |
 | `TestReleasedRulesKeepTheirDigests` in `apps` | every result, event, write and fuel figure of random calls, also at full balances and with odd JSON |
 
 The fixture has no archived segment of an executor's history. One moves only after 65,536 entries, which would make the
@@ -17,5 +17,5 @@ upgraded sequencers of seven would stop the log while every node said that it wa
 
 ## Version 3
 
-It is held in the same way, by `TestThirdRulesKeepTheirDigests` in `internal/resolve` and in `apps`, also across a switch from each earlier version. Tests of the rules found bugs until
+It is held in the same way, by `TestThirdRulesKeepTheirDigests` in `internal/executor/resolve` and in `apps`, also across a switch from each earlier version. Tests of the rules found bugs until
 minutes before we recorded those, so the digests hold what version 3 does, and not that it is right. No stopped network of it is stored yet, since the formats beside the rules may change until it is released.

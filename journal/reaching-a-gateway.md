@@ -35,7 +35,7 @@ That dialer also races all of a name's addresses. Go's own races the two familie
 
 ## Windows
 
-The command line links every role, so about 15 system calls kept it from compiling. They moved to `internal/system`. Leaving the nodes out with build tags would have split a dozen files of commands.
+The command line links every role, so about 15 system calls kept it from compiling. They moved to `internal/base/system`. Leaving the nodes out with build tags would have split a dozen files of commands.
 Compiling was not enough: Go reports the mode 0666 for every file there, so each key would have been refused as open, and `/dev/tty` does not exist. Private files now get an access list as they are created.
 
 It ran under Wine 8, and not on Windows: keys, three payments at once, reads, `status` and the refusals. The prompt for a passphrase was only compiled.

@@ -13,7 +13,7 @@ below, the options were reasoned from the code as it stands, not built and measu
 
 One final header proves the whole list, so the registry of any slot follows from it. Followers get amendments with the
 first slice that needs them. The price is that a newcomer takes all of them: 1,000 registrations are 210 KB and 20 ms
-(`go test ./internal/wire -bench Learning`, on a busy machine). So the history is capped, and after 100 changes an owner
+(`go test ./internal/protocol/wire -bench Learning`, on a busy machine). So the history is capped, and after 100 changes an owner
 needs the admins.
 
 A change is a chain's whole entry with a revision number. Signers see all that they agree to, and a replayed or

@@ -16,7 +16,7 @@ resolves. Waking on every change would let one busy counter rerun all its waiter
 **Not chosen** (reasoned, not measured). A sum or XOR of item hashes is cheaper, but a lying peer could search for
 another set with the same sum. A hash chained over changes cannot be recomputed from a snapshot.
 
-**Figures.** `go test ./internal/resolve -run xx -bench . -benchtime 200x -cpu 2 -count 2`: payments among 100,000
+**Figures.** `go test ./internal/executor/resolve -run xx -bench . -benchtime 200x -cpu 2 -count 2`: payments among 100,000
 accounts, arguments decoded ahead, outcome tree and digest included, state tree not. The 32-core machine had a load
 average over 100, so these are low and noisy.
 

@@ -21,6 +21,6 @@ Reads and counters that wait go through together, so their cap is wide.
 list of trusted chains. Allowing reads would have given the protection away; instead there are constants, keys that
 only genesis writes and that therefore need no hold. A hold on a counter can still delay a call that reads or sets it.
 
-On processes (`go test ./internal/bench/isolation -run Hostage -v -length 10s`), with a counterpart's executors stopped
+On processes (`go test ./internal/testing/bench/isolation -run Hostage -v -length 10s`), with a counterpart's executors stopped
 and 200 bundles a second aimed at a contended chain's hot key, all 2,000 writes of that key committed, with a p99 of
 37 ms. Of the bundles, 44 aborted as `no_hold`, 44 timed out holding nothing, and the gateway refused the rest.

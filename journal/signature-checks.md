@@ -45,4 +45,4 @@ The lever that is left is the size of a group.
 
 ## The three kinds of signer
 
-One check took about 20 µs for Ed25519, 180 for a wallet and 90 for a passkey, on one core of an AMD EPYC (`go test -run '^$' -bench 'Verify|Checks' ./internal/sig ./internal/wire`).
+One check took about 20 µs for Ed25519, 180 for a wallet and 90 for a passkey, on one core of an AMD EPYC (`go test -run '^$' -bench 'Verify|Checks' ./internal/base/sig ./internal/protocol/wire`).

@@ -118,7 +118,7 @@ At b4556cd, with real signatures, all were caught in 7 minutes. At 1c557c8 all w
 
 A review of 0.1.0 found false answers that 165,000 seeds had missed. No chain lied to gateways, no gateway lied to
 clients, at most one executor of a chain was replaced, and the simulated client had checks of its own. Now the client
-runs `internal/proof` with a registry that only gateways teach it, and all that it believes is held to the honest chains.
+runs `internal/protocol/proof` with a registry that only gateways teach it, and all that it believes is held to the honest chains.
 
 - **The gateway that lies to clients has no seat.** It makes up claims and hands them to the client, which is far
   cheaper than bending a core. Of 253,000 such claims 2,700 were believed, and all of those were true aborts.

@@ -7,7 +7,7 @@ processes. Go maps and pointer trees of that size would make every garbage colle
 only hashes, takes each slot's changes in one pass, and runs beside the next slot's calls. Paths are 160 bits, so that a
 leaf is one block of SHA-256. Exact-slot reads search the undo lists of later slots, so no tree is ever versioned.
 
-**Figures** (`go test -bench . ./internal/state`, AMD EPYC, other work running; 1 million keys of 34 + 8 bytes):
+**Figures** (`go test -bench . ./internal/executor/state`, AMD EPYC, other work running; 1 million keys of 34 + 8 bytes):
 
 | | |
 |---|---|

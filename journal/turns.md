@@ -37,7 +37,7 @@ reads' p99 from 35 to 46 ms, so the sender chooses for each message whether it w
 ## The design
 
 - A turn takes all events that are ready, calls the core's `EndTurn` once, and writes once to each peer
-  (`internal/host/turn.go`). The core returns its one deadline.
+  (`internal/process/host/turn.go`). The core returns its one deadline.
 - The loop has no goroutine. Whoever posts to an idle loop runs the turn, which saves waking a thread.
 - Small computations run on the loop, up to 1 ms a turn, since a hand-over costs two wakeups. They run in the next turn, so
   this turn's messages do not wait for them.

@@ -12,7 +12,7 @@ Any cure has to pass two tests.
 
 ## The forms
 
-`internal/wire/withdrawal_model_test.go` tries every log of up to four entries for a bundle of three legs, with any deciding leg and any one liar. The chosen form also passed with five, in 4 s.
+`internal/protocol/wire/withdrawal_model_test.go` tries every log of up to four entries for a bundle of three legs, with any deciding leg and any one liar. The chosen form also passed with five, in 4 s.
 The others are its planted faults.
 
 | form | the shortest log that breaks it |

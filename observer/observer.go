@@ -17,7 +17,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/executor"
-	"harborline.example/harborline/internal/observer"
+	"harborline.example/harborline/internal/tools/observer"
 )
 
 // Main is executor.Main with two more commands. "observe CHAIN" runs a read-only copy of a chain, which serves its reads, history and

@@ -11,7 +11,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
-	"harborline.example/harborline/internal/pinned"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 type reserves struct {

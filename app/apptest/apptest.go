@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/pass"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/pass"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // T is the part of testing.TB that the kit uses.

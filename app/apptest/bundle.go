@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Leg is a call that is ready to be submitted.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dryrun"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/dryrun"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Prepare completes a bundle as the clients' Prepare does. It finds the messages, and a deciding leg that works if the

@@ -3,8 +3,8 @@ package apptest
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/errand"
 )
 
 // Carry is a courier. It submits each open errand once, in the order of their placing, and returns the outcomes. That includes the

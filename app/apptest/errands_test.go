@@ -11,9 +11,9 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/pinned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 var (

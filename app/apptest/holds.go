@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Mode is how a leg holds a key.

@@ -2,8 +2,8 @@ package apptest
 
 import (
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/authority"
-	"harborline.example/harborline/internal/inherit"
+	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/inherit"
 )
 
 // For has the leg's signer act for an account, as one of its further keys.

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/pass"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/pass"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The refusals of a gateway, for a chain that is Sponsored. A leg that is larger than its pass allows gives app.ErrTooLarge.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/errand"
 )
 
 // Advance moves the time that later calls, queries and dry runs see. Nothing else moves it. It then makes the scheduled calls that are

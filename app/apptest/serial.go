@@ -2,7 +2,7 @@ package apptest
 
 import (
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
 )
 
 // Serial is one chain that runs each call at once and alone, knowing nothing of bundles. A real chain's final

@@ -2,7 +2,7 @@ package apptest
 
 import (
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
 )
 
 // Upgrade changes the chain to another version of its application, and runs that version's migration to its end. It

@@ -15,7 +15,7 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // Refusals. A balance that is too low gives app.ErrInsufficient.

@@ -2,7 +2,7 @@ package bank
 
 import (
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // The events of every application with a bank, with the types of their data. Who paid is the outcome's signer.

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 const (

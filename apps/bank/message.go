@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // Message is what a bundle's header must list for a payment between chains.

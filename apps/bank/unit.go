@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // A chain's unit may be an asset. Balances then holds that asset, so every call of the application deals in it unchanged. The chain

@@ -12,7 +12,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const funds = 1_000_000

@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // table takes turns for one round after another. Full rounds wait apart from it, so nobody can stall it.

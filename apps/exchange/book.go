@@ -7,7 +7,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // Each side of a book is one list in price-time order, cut into pages of one key each. The market lists the pages.

@@ -7,7 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func (d *desk) limits() Limits { return ask[Limits](d, QueryLimits, InMarket{}) }

@@ -14,7 +14,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var (

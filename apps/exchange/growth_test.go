@@ -8,8 +8,8 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // scale runs calls, and measures the state as its limit does. A full state refuses any growth that a call has not allowed.

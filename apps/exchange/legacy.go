@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // A market that release 0.1.0 opened is in session 0, and positions that were last written then have no stop. At the

@@ -8,10 +8,10 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 // oldChain is an exchange that began under older rules.

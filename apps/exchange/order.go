@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // MaxMatches is how many resting orders one order may meet. What is then left of it neither trades nor rests.

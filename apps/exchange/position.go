@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
-	"harborline.example/harborline/internal/quirk"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // position is an account's stake in one market. Cash is its margin, less what it paid for lots, plus what it got for

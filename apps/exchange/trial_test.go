@@ -9,8 +9,8 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A trial run sees each key as its own holders leave it, so it can find a page gone that its market still lists.

@@ -14,7 +14,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/stall"
+	"harborline.example/harborline/internal/process/stall"
 )
 
 // Audit is Count on a running network, at a recent slot. It examines the named chains, or else all, and verifies all that it reads.

@@ -8,8 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"harborline.example/harborline/internal/indexer"
-	"harborline.example/harborline/internal/release"
+	"harborline.example/harborline/internal/base/release"
+	"harborline.example/harborline/internal/tools/indexer"
 )
 
 func main() {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/internal/simulate"
+	"harborline.example/harborline/internal/testing/simulate"
 )
 
 var errBroken = errors.New("a check was broken")

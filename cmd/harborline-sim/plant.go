@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/internal/simulate/plant"
+	"harborline.example/harborline/internal/testing/simulate/plant"
 )
 
 func plantCommand() *cobra.Command {

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 // chainPatience covers building a module on a busy machine.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/release"
-	"harborline.example/harborline/internal/roles"
+	"harborline.example/harborline/internal/base/release"
+	"harborline.example/harborline/internal/process/daemon"
+	"harborline.example/harborline/internal/process/roles"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 func main() {

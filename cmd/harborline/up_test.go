@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
 
 // asProgram makes the test binary act as the program itself.

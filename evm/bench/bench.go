@@ -20,10 +20,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/bench"
-	"harborline.example/harborline/internal/bench/traffic"
-	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench"
+	"harborline.example/harborline/internal/testing/bench/traffic"
+	"harborline.example/harborline/internal/testing/bench/workload"
 )
 
 // run implements bench.EVM.

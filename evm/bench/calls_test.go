@@ -12,13 +12,13 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/cputime"
+	"harborline.example/harborline/internal/base/cputime"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/speculate"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
+	"harborline.example/harborline/internal/executor/speculate"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // BenchmarkCalls runs the workloads' transactions as an executor does, without their signatures and roots.

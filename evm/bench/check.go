@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline.example/harborline/internal/bench/check"
-	"harborline.example/harborline/internal/bench/record"
-	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/check"
+	"harborline.example/harborline/internal/testing/bench/record"
+	"harborline.example/harborline/internal/testing/bench/workload"
 )
 
 // replayPatience, and replayPatiencePerRow for each submission, is how long the chains get to give their outcomes.

@@ -15,11 +15,11 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/bench/check"
-	"harborline.example/harborline/internal/bench/traffic"
-	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/check"
+	"harborline.example/harborline/internal/testing/bench/traffic"
+	"harborline.example/harborline/internal/testing/bench/workload"
 )
 
 // Bundles that mix Go and EVM legs move the native coin from and to a payments chain, which follows the EVM chains. Each account

@@ -11,8 +11,8 @@ import (
 
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/process/layout"
 )
 
 // funds is how many whole coins, and how many dollars, each account starts with on each chain.

@@ -17,7 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/tools/localnet"
 )
 
 // startGeth returns the address of a development node with this chain's first accounts.

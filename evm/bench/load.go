@@ -12,10 +12,10 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
-	benchload "harborline.example/harborline/internal/bench/load"
-	"harborline.example/harborline/internal/bench/record"
-	"harborline.example/harborline/internal/bench/traffic"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	benchload "harborline.example/harborline/internal/testing/bench/load"
+	"harborline.example/harborline/internal/testing/bench/record"
+	"harborline.example/harborline/internal/testing/bench/traffic"
 )
 
 const (

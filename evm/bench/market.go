@@ -18,8 +18,8 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/bench"
-	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/testing/bench"
+	"harborline.example/harborline/internal/testing/bench/traffic"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/bench/check"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/check"
 )
 
 // replay runs one chain's committed calls again, one at a time on a plain map, in the order that they became final.

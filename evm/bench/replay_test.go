@@ -10,13 +10,13 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/bench/check"
-	"harborline.example/harborline/internal/bench/traffic"
-	"harborline.example/harborline/internal/bench/workload"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/check"
+	"harborline.example/harborline/internal/testing/bench/traffic"
+	"harborline.example/harborline/internal/testing/bench/workload"
 )
 
 // executor runs the transactions of one chain as a real one does, with no network.

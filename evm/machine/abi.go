@@ -9,7 +9,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Which inputs are malformed enters a chain's roots, so it must not move with the releases of go-ethereum's package abi.

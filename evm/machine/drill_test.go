@@ -11,7 +11,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/executor/resolve"
 )
 
 func TestATransactionWithADrillsIDRunsOnlyInTheDrill(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/errand"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A transaction that has run must commit, or it would pay nothing. So placeErrand checks all that placing could refuse, and reverts. A

@@ -21,7 +21,7 @@ import (
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/errand"
+	"harborline.example/harborline/internal/protocol/errand"
 )
 
 // These are the structs of Harborline.sol.

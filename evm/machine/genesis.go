@@ -19,7 +19,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // Config is the part of a chain's genesis data that every run needs.

@@ -19,10 +19,10 @@ import (
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/speculate"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/speculate"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // guessed is a resolve.Speculating.

@@ -15,7 +15,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // leg is the app.GasCall of record.MethodCalls.

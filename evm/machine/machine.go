@@ -18,7 +18,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // Name is the application's name in the registry.

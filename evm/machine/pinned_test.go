@@ -17,9 +17,9 @@ import (
 
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/pinned"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 // A chain's digest covers every outcome and write, so its roots follow from it.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func TestPrecompilesHaveAShareOfTheirOwn(t *testing.T) {

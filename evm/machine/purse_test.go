@@ -12,8 +12,8 @@ import (
 
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/pinned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 var idle = record.Call{To: somewhere, Gas: 30_000}

@@ -18,8 +18,8 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Setting is all that a run depends on, besides its message and its bundle.

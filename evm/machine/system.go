@@ -17,7 +17,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // system is the precompile through which contracts take part in bundles. contracts/Harborline.sol describes its functions.

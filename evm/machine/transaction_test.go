@@ -18,8 +18,8 @@ import (
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/codec/codectest"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/codec/codectest"
 )
 
 var (

@@ -18,7 +18,7 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/books"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/authority"
+	"harborline.example/harborline/internal/protocol/authority"
 )
 
 const usdc, dailyCap = bank.Asset("usdc@1"), 1_000_000

@@ -10,9 +10,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The methods of an EVM chain.

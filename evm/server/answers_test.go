@@ -17,7 +17,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // viemLimit is the default of its HTTP transport's maxResponseBodySize.

@@ -30,7 +30,7 @@ import (
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // Each server of a farm hears of a slot so much later than the one before it.

@@ -16,7 +16,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // chain is one EVM chain, as far as the server has followed it.

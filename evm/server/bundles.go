@@ -17,7 +17,7 @@ import (
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.

@@ -8,8 +8,8 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestALegThatOnlyTheLogProvesSaysSo(t *testing.T) {

@@ -26,8 +26,8 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var (

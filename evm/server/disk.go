@@ -18,9 +18,9 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/kv"
-	"harborline.example/harborline/internal/kv/pebblekv"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/kv"
+	"harborline.example/harborline/internal/base/kv/pebblekv"
 )
 
 // The first byte of a key names its table. Numbers are big-endian, and ^ inverts one, so that a scan meets the newest first.

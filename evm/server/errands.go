@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/courier"
+	"harborline.example/harborline/internal/tools/courier"
 )
 
 // carryErrands is the chain's courier until the context ends.

@@ -13,9 +13,9 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway/admission"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

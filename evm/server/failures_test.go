@@ -18,7 +18,7 @@ import (
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
 	"harborline.example/harborline/internal/gateway/admission"
-	"harborline.example/harborline/internal/knownbug"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func TestOnlyFailuresAndHangUpsCountAgainstACaller(t *testing.T) {

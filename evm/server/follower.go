@@ -12,8 +12,8 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/quirk"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/quirk"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // idleBlockInterval gives an idle chain empty blocks, for tools that wait for confirmations or read the time from a block.

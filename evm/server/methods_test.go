@@ -19,7 +19,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/contracts"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 func noteCall(slot, value int) object {

@@ -23,7 +23,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/machine"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Config says which chain to serve.

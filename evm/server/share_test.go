@@ -18,7 +18,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 func TestOneCallersFiltersLeaveRoomForAnothers(t *testing.T) {

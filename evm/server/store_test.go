@@ -18,9 +18,9 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/kv"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/kv"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func (l *testLog) randomSlots(random *rand.Rand, count int) {

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/merkle"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // shownWorld has a halted log, and a primary of chain 1 that runs whatever it is shown.

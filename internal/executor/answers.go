@@ -6,10 +6,10 @@ import (
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/query"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // answerable shows a replicator's parts as a query.Replica.

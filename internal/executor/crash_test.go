@@ -11,8 +11,8 @@ import (
 
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/recovery"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 const tailPath = sim.Dir + "/tail"

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/recovery"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // recoverAt makes the log go on from a backup in a new era, and returns the registry that the executors have yet to learn.

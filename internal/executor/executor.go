@@ -29,13 +29,13 @@ import (
 	"fmt"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Why an executor stops. Starting the same program again does not help.

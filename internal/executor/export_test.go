@@ -2,11 +2,11 @@ package executor
 
 import (
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // StartKeyless starts an observer on a seat's links.

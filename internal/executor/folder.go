@@ -1,11 +1,11 @@
 package executor
 
 import (
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // folder is what an executor has in its data folder.

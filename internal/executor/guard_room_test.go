@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // The mark is never synced, so a power cut can lose it.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Gateways shed a chain's traffic by how late its reports are, and those follow the calls.

@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // loseHistory restarts an executor with its state, and none of its outcomes.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/merkle"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // fakeLog stands in for the sequencers: one log, which every sequencer's seat serves.

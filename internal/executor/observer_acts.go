@@ -2,7 +2,7 @@ package executor
 
 import (
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // programActs are the slots in which an observer's program had a say. The others, such as one that only has the chain's own report, follow

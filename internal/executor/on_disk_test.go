@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // littleMemory holds a tenth of a world's first state. someMemory holds all of it, and a few more keys.

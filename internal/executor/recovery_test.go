@@ -13,14 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/recovery"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestRestartsChangeNoRoot(t *testing.T) {

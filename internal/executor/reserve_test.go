@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestLostSegmentsAreReplacedOnADiskThatIsDownToItsReserve(t *testing.T) {

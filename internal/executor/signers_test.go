@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
-	"harborline.example/harborline/internal/wire/wiretest"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/protocol/wire/wiretest"
 )
 
 // In these tests the gateway lies: it orders whatever it is given.

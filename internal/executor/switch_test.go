@@ -9,8 +9,8 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func newLegacyWorld(t *testing.T, chains int) *world {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 func TestAGatewayWhoseClockIsBehindGoesByTheLog(t *testing.T) {

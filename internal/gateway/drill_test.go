@@ -8,9 +8,9 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestASubmissionThatIsSignedInADrillCountsOnlyThere(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 const shortLifetime = 90 * time.Second

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestAChainThatIsFullOfIDsGetsOnlyShortLivedOnes(t *testing.T) {

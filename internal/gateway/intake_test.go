@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/admission"
 )

@@ -11,9 +11,9 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // Nobody lies. One slot has more outcomes than a message can hold, within every documented limit. Only bundles can do

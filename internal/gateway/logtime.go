@@ -3,10 +3,10 @@ package gateway
 import (
 	"time"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // askClocksEvery is the least time between two questions for storage's clocks.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestOneLyingExecutorCannotHoldUpAnUpgrade(t *testing.T) {

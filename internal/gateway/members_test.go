@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func seatOf(role wire.Role, index uint8) wire.NodeID { return wire.NodeID{Role: role, Index: index} }

@@ -3,13 +3,13 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/pending"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // metrics has the refusals of all parts, and the gauges that are set once a slot.

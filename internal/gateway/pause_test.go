@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // The gateway has unsaved work when it freezes. On waking it finds calls that came before any slot, and more calls come

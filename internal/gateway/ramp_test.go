@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 var heavySender = sig.NewKey(sig.Seed{1, 1})

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/follower"
+	"harborline.example/harborline/internal/core/follower"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // backUp copies every disk. The function starts the nodes of some roles again from their copies.

@@ -11,9 +11,9 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // depositAndTrade is the bundle of docs/applications.md, with the exchange deciding.

@@ -11,15 +11,15 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/storage"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // The bundled chains trust one another. Nobody trusts the third party's.

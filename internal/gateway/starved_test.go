@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // arrive is send as the API does it: the submission is checked at once, and then waits for the gateway's next turn.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestAGatewayPassesOnNothingThatWasSignedBeforeATakeback(t *testing.T) {

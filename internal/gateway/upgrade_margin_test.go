@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The third executor may be a liar, so the chain needs both others, whatever becomes of the upgrade.

@@ -11,16 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/storage"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 var worldSeed = flag.Uint64("seed", 1, "of the simulated worlds, to see whether a test passes by luck")

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"cmp"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // answer calls use with the page of a slot, as store.with does, in a turn that has room.

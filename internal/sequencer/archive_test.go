@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // archiving returns four sequencers whose first pages are in their archives.

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A follower that is up to date gets a new slot in the turn in which that becomes final, or a little later if it is lazy.

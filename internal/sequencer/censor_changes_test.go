@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // besideACensor runs a test where the first seat is deaf to some messages, and leads well in every other way.

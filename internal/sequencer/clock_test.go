@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func (c *cluster) jump(by time.Duration) {

@@ -1,6 +1,6 @@
 package sequencer
 
-import "harborline.example/harborline/internal/node"
+import "harborline.example/harborline/internal/core/node"
 
 // FillGapDuringSearch writes a peer's copy of the page that the backfill is searching for, as a Work beside that search may. The
 // simulator never runs two at once. It reports whether there was such a search.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Extend gives the data of a sequencer that is not running the slots that its archive has past their end, and returns

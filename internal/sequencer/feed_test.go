@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // recorder is a node that keeps the slices that it is sent, and does nothing else.

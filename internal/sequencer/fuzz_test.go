@@ -3,10 +3,10 @@ package sequencer
 import (
 	"testing"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/codec/codectest"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/codec/codectest"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func FuzzStored(f *testing.F) {

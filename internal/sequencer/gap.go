@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 )
 
 var errInGap = errors.New("the page is yet to be backfilled")

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // slowChecks takes so long for each check of signatures that a leader's grace has room for one, and not for two in a row.

@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/ledger"
 )
 
 // backfillPages are verified in one step, which takes about a second.

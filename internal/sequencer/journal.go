@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
 )
 
 const (

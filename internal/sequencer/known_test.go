@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 // A node finds its copy only by dialling its own address. Here the two reach their peers, and not each other.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A node cannot tell a page that nobody has from one whose holders are away. So only its operator can give pages up

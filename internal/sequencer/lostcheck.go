@@ -3,9 +3,9 @@ package sequencer
 import (
 	"errors"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // provenBaseRules is the first version of the rules under which a page can follow lost ones.

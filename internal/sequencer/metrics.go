@@ -3,7 +3,7 @@ package sequencer
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/metric"
+	"harborline.example/harborline/internal/base/metric"
 )
 
 type metrics struct {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
 )
 
 // ReadLogState is what a sequencer would answer to wire.AskLogState, for a folder that cannot run because its key is gone.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // quorumOnOldDisks starts three sequencers on old disks by mistake, while the fourth is down. It returns the disks that they

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"time"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // looksPerLimit is how often the pool's age is noted, and what has waited is sent to the leader (consensus/omissions.go).

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func (c *cluster) slotsIn(d time.Duration) int {

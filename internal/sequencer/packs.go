@@ -1,6 +1,6 @@
 package sequencer
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // servePacking handles what storage nodes need to make packs: the blocks, and the order of their certificates.
 func (s *sequencer) servePacking(from wire.NodeID, m wire.Message) {

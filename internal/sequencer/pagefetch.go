@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 // search looks for a damaged page in the node's own segments while its peers are asked for it. They may all have lost

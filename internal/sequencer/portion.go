@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

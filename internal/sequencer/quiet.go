@@ -3,7 +3,7 @@ package sequencer
 import (
 	"sort"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // maxSearches run at once. A follower that gets none reads on page by page, and asks again.

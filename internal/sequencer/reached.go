@@ -1,11 +1,11 @@
 package sequencer
 
 import (
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
 )
 
 // ReachedOnDisk is the time of the newest final slot that the data of a sequencer which is not running has in its network's era.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/fitness"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/fitness"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // usualUpgradePatience lets an operator upgrade the last nodes on the next day.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // requireUnfitButServing holds a sequencer to being neither ready nor fit, and to telling its newest slot all the same.

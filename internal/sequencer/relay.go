@@ -3,10 +3,10 @@ package sequencer
 import (
 	"time"
 
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
 	"harborline.example/harborline/internal/sequencer/pool"
-	"harborline.example/harborline/internal/wire"
 )
 
 // relaysPerSlot is how often in one slot interval a sequencer may pass on what it has gathered.

@@ -1,9 +1,9 @@
 package sequencer
 
 import (
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // SteppingIn implements consensus.Host. An executor that is hurried sends its waiting shares to that sequencer.

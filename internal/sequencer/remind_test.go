@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/consensus"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/sequencer/consensus"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func TestOnlyAChainThatOwesAnOldReportIsHurried(t *testing.T) {

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"errors"
 
-	"harborline.example/harborline/internal/ledger"
+	"harborline.example/harborline/internal/protocol/ledger"
 )
 
 // repairer fetches damaged pages again, one at a time. Others are noticed again when they are next read.

@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/proof"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // backUp returns what ends all sequencers, starts the present ones on their present disks, but for those that it is given,

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many random schedules to run")

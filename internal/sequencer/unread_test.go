@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 func lastFile(n *sim.Node, folder string) string {

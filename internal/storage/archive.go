@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // An archived record that cannot be read becomes a missed debt, and keeps its location until the debt is paid. Nodes

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/core/retrieval"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A node that is far behind leaps to the newest slot, and signs from there on. The slots in between are a gap, which the

@@ -3,7 +3,7 @@ package storage
 import (
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Old receipts expire by slots (horizon.go), which takes long while the log is slow. A node that has waited the usual time

@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // At its first start a node has no old receipts to wait out. But a folder as it was created may be a copy, so only the

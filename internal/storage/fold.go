@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A fold only writes pages. They take the place of their batches in the index when they are adopted, as those of an earlier disk are.

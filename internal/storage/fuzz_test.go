@@ -3,8 +3,8 @@ package storage
 import (
 	"testing"
 
-	"harborline.example/harborline/internal/codec/codectest"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/codec/codectest"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 func FuzzIndex(f *testing.F) {

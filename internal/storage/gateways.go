@@ -3,7 +3,7 @@ package storage
 import (
 	"cmp"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A gateway may hold a receipt for a batch that no other node has taken yet, and that this one has lost with its disk.

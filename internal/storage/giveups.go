@@ -3,8 +3,8 @@ package storage
 import (
 	"math"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // An era may keep a batch's slot and lose its give-up, of which the new registry then has no trace. Pages list only what is held, and

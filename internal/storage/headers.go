@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
-	"harborline.example/harborline/internal/wire"
 )
 
 // This file says what the node holds of each slot. Until the log has ordered a pack of a slot, the node must have its shards of that

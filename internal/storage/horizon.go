@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A lying gateway can keep a receipt to itself until its batch expires, and an old disk need not show any loss. So after

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/dispersal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // BenchmarkStore takes a Store from its bytes to its record, in the shapes of the peak and of 400 chains.

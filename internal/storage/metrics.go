@@ -4,8 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 type metrics struct {

@@ -3,7 +3,7 @@ package storage
 import (
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

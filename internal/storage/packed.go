@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
-	"harborline.example/harborline/internal/wire"
 )
 
 // The index has each pack that a slot up to its Head has ordered. A packed slot is no gap and has no debts. The exception is the slots

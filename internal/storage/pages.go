@@ -7,12 +7,12 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The index would grow with the network's age. So the locations of archived batches are folded into pages, each of which has all the

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A node on an old disk may lack batches that it signed for and that are not ordered yet, so no certificate shows it.

@@ -1,6 +1,6 @@
 package storage
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // Sequencers on old disks learn only from storage that the log has gone further. The overview leaves out slots without
 // batches, and the index is flushed seldom. So once a second a node finds out the newest slot, and its round writes that to reachFile.

@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This file has what the node says of itself. None of it decides whether the node serves or signs, so a network whose

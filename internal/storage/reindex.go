@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 )
 
 // The index can be made again from the log and the overview, with no shard fetched. First rounds scan the segments on the

@@ -3,9 +3,9 @@ package storage
 import (
 	"math"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Shards leave a node in one way: release deletes a segment that compact has gone through. That has copied each of its records, unless

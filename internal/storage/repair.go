@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/dispersal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

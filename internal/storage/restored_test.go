@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // runPastABackup has batches ordered before and after a backup, and returns once the log stands and the indexes have

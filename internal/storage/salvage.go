@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 // A batch that the other nodes cannot supply may still be in this node's own files: they may have been unreadable only

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

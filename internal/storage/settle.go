@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/kv"
-	"harborline.example/harborline/internal/spans"
+	"harborline.example/harborline/internal/base/kv"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
-	"harborline.example/harborline/internal/wire"
 )
 
 const (

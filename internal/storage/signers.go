@@ -3,7 +3,7 @@ package storage
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The slot of a batch that was proposed on a hint does not say who signed for it. A later block's body does. So a node that lacks

@@ -3,7 +3,7 @@ package storage
 import (
 	"cmp"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 // damageBytes is what a stretch of damage counts for, so that a step over an empty archive ends too.

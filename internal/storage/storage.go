@@ -31,15 +31,15 @@ import (
 	"io/fs"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
 )
 
 const (

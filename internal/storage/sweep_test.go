@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // archiveFirst gives only the first node an archive, and has its first batches moved there.

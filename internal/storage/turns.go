@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A restore from archives ends before the first batch that they lack. Compaction and repair put old batches at the log's

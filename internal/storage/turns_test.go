@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sim"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // turnRig's first node keeps four segments on its disk.

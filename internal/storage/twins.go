@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 // twinSearch is the last resort of a repair. A disk that began without its archive has numbered its files from 1 again, and the log

@@ -3,8 +3,8 @@ package storage
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // listUnheld tells a recovery which batches of a block it could not keep. Like listDebts, it reads one list at a time.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 const (

@@ -19,4 +19,4 @@ segment. [Running nodes now leave a note](old-backup-enters-an-abandoned-era.md)
 
 **Cost.** One more segment is read for each era after the backup's.
 
-**Test.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` in `internal/backup`, and `TestNoLockedRegistryInAnArchiveIsPassedOver` in `internal/layout`.
+**Test.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` in `internal/tools/backup`, and `TestNoLockedRegistryInAnArchiveIsPassedOver` in `internal/process/layout`.

@@ -12,4 +12,4 @@ being lost. `status` and the alerts go by those.
 
 **Cost.** Two more gauges. Operators have to load the new rules.
 
-**Tests.** `TestAnAddedSeatIsJudgedByItsOwnBatches` in `internal/storage`, and `TestStatusJudgesRedundancyByTheNodesThatKnow` in `internal/cli`.
+**Tests.** `TestAnAddedSeatIsJudgedByItsOwnBatches` in `internal/storage`, and `TestStatusJudgesRedundancyByTheNodesThatKnow` in `internal/tools/cli`.

@@ -17,4 +17,4 @@ each list, so a census takes 100,000 numbers at a time.
 **Cost.** One list request for each 1,000 files before a storage node is ready, and at most 17,000 a day afterwards. A key that may not list makes that one
 read for each file. A file of the right size with wrong bytes is still found only by a reader, or by the whole read of each minute.
 
-**Tests.** `internal/disklog/census_test.go`.
+**Tests.** `internal/core/disklog/census_test.go`.

@@ -18,5 +18,5 @@ An old root stays for as long as its state. The same count then passed, in 147 s
 **Cost.** Any reader can have an executor use that spare memory. A count still fails if the changes do not fit there, as when the state is about to move to the disk. It also fails if four other views are held,
 and a reader can now hold those for as long as they fit.
 
-**Tests.** `TestAViewLastsWhileItIsReadThoughManyKeysChange` and `TestViewsOfAStateThatIsAllRewrittenShareTheMemoryThatItSpares` in `internal/state`, and `TestASlotThatIsBeingReadOutlastsTheRecentRoots` in `internal/executor`.
-`TestAViewLastsWhileItIsReadThoughNoMemoryIsSpare` in `internal/state` is expected to fail.
+**Tests.** `TestAViewLastsWhileItIsReadThoughManyKeysChange` and `TestViewsOfAStateThatIsAllRewrittenShareTheMemoryThatItSpares` in `internal/executor/state`, and `TestASlotThatIsBeingReadOutlastsTheRecentRoots` in `internal/executor`.
+`TestAViewLastsWhileItIsReadThoughNoMemoryIsSpare` in `internal/executor/state` is expected to fail.

@@ -13,4 +13,4 @@
 **Cost.** Up to 64 MiB more, while old views are read. An audit still fails if over about 100,000 different keys change meanwhile, if it takes over 8,192 slots, if four other views are held, or through an observer.
 The first two limits [were lifted later](audit-outlasts-a-busy-chain.md).
 
-**Tests.** `TestAViewLastsWhileItIsRead` in `internal/state`.
+**Tests.** `TestAViewLastsWhileItIsRead` in `internal/executor/state`.

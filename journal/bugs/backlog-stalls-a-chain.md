@@ -12,4 +12,4 @@
 
 **Cost.** Where reports take 4 slots a backlog drains at 128 calls a slot, and where they take 12, at 42.
 
-**Tests.** `TestABacklogLetsItsChainKeepUp` in `internal/resolve`.
+**Tests.** `TestABacklogLetsItsChainKeepUp` in `internal/executor/resolve`.

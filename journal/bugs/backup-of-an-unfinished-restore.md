@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestABackupOfAnUnfinishedRestoreIsNotRestored` in `internal/backup`.
+**Test.** `TestABackupOfAnUnfinishedRestoreIsNotRestored` in `internal/tools/backup`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestABackupLeavesOutOnlyWhatBelongsToTheDisk` in `internal/backup`.
+**Test.** `TestABackupLeavesOutOnlyWhatBelongsToTheDisk` in `internal/tools/backup`.

@@ -15,5 +15,5 @@ changing its root, so all go by the rules of the slot that has the yes.
 
 **Cost.** One byte for each open leg.
 
-**Tests.** `TestATimeoutIsDueToTheChainWhoseYesLeftTheDeciderNoTurn` in `internal/resolve` and `internal/proof`, the like in
+**Tests.** `TestATimeoutIsDueToTheChainWhoseYesLeftTheDeciderNoTurn` in `internal/executor/resolve` and `internal/protocol/proof`, the like in
 `endings.test.ts`, and `TestADeciderThatHadATurnIsBlamed` for the slots on both sides of the last turn.

@@ -19,4 +19,4 @@ Waiting for cross trades too took orders' p99 to 11 slots, past the 9 that a tes
 **Cost.** A trader's orders wait for his own earlier trades: a round of reports, or up to 120 slots beside a silent chain. Other traders do not wait.
 A waiting leg gets one trial run if a transaction of its sender follows: 8% more runs in `TestHealthyLoadMeetsNoLimit`.
 
-**Tests.** `TestOnAContendedChainATransactionFollowsItsSendersBundle` in `internal/resolve`.
+**Tests.** `TestOnAContendedChainATransactionFollowsItsSendersBundle` in `internal/executor/resolve`.

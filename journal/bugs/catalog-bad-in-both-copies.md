@@ -18,5 +18,5 @@ refusal: a passing fault at a start would have the whole archive fetched from pe
 **Cost.** A new kind of file. A storage node fetches the batches of up to 256 segments again. A start cannot see that a file which was copied into its folder
 has the number of an archived segment of that block. It still fails if the stand-in cannot be read either, and names that file.
 
-**Tests.** `TestSegmentsMoveOnPastABlockThatIsBadInBothCatalogs` and the three after it in `internal/disklog`, and
+**Tests.** `TestSegmentsMoveOnPastABlockThatIsBadInBothCatalogs` and the three after it in `internal/core/disklog`, and
 `TestANodeStartsAndArchivesPastABlockThatIsBadInBothCatalogs` in `internal/storage`.

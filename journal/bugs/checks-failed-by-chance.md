@@ -12,11 +12,11 @@ and the recovery cases ran in loops. The machine had 100 to 400 runnable threads
 | the checker's `work_goes_on_within_the_limits` | 1 in 10 rounds | A fault lasts until new work commits. The resend of an older submission passed for new work, so the fault ended after 1 s. | The time of signing counts. | 0 in 2 |
 | `TestBareShardsRebuildTheirSectionAndNameTheLiars` | 2 in 7,400 cases | In sections of 5, 6 and 9 bytes the last data shard is all padding, and three lies can change only that. The answer was right. | The test knows those sizes. | 0 in 30,000 |
 | `TestACallThatIsGivenUpTakesItsConnectionWithIt` | 2 in a batch of 37 | The server answered the call while the client was closing it. | It never answers. | 0 in 1,000 |
-| three tests of `internal/bench` | 2 of 3 runs with the race detector | The generator leaves out rows that are half a second late, and the tests count rows. | In tests it sends every row. | 0 in 1 |
+| three tests of `internal/testing/bench` | 2 of 3 runs with the race detector | The generator leaves out rows that are half a second late, and the tests count rows. | In tests it sends every row. | 0 in 1 |
 | `scripts/upgrade da203992 at-once` | 1 in 5 runs | It requires that bundles were open when all nodes were killed, and left that to chance. | One chain's executors die 100 saves before the rest. | 0 in 3, with 51 to 64 open |
 | `scripts/upgrade b0f7072 rolling` | 1 in 4 runs | Less than a tenth of the machine's disk was free, so the nodes warned. | It accepts that one finding. | not run on such a disk |
 
-**Starvation.** Other checks failed only for want of cores, and are unchanged. Bystanders were refused in `internal/bench/isolation`,
+**Starvation.** Other checks failed only for want of cores, and are unchanged. Bystanders were refused in `internal/testing/bench/isolation`,
 and the benchmark missed a node's counters. In two recovery cases, restarted storage nodes were not ready in 30 s. They wait out some
 600 slots, which took 15 to 18 s when tried alone at that load; the failed runs' own logs were not kept. So CI now has this shape:
 

@@ -16,4 +16,4 @@
 
 The second could wait only for chains that are not contended. That would spare the two pools, but add a round of reports to each such bundle, and help only if the dead chain is neither contended nor deciding. It was not built.
 
-**Test.** `TestADeadChainsBundlesAbortNoOthersAtAPool` in `internal/resolve` is expected to fail.
+**Test.** `TestADeadChainsBundlesAbortNoOthersAtAPool` in `internal/executor/resolve` is expected to fail.

@@ -17,4 +17,4 @@ and installed clients conclude `timeout` from the log by themselves.
 
 **Cost.** One verdict.
 
-**Tests.** `TestADecidingLegThatWaitsPastItsLastTurnSaysNo` in `internal/resolve`.
+**Tests.** `TestADecidingLegThatWaitsPastItsLastTurnSaysNo` in `internal/executor/resolve`.

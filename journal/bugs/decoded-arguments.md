@@ -22,4 +22,4 @@ type's largest element, which would put ordinary calls on the chain's one thread
 peaks at 72 MiB, and at 41 MiB with items of 512 bytes. The process still grows to about 1 GiB, which is the collector's headroom, and
 is kept within the memory that it has.
 
-**Tests.** `TestOnlyArgumentsThatStaySmallAreDecodedAhead` and `TestArgumentsThatTakeMuchMemoryAreBoundedAndPaced` in `internal/resolve`.
+**Tests.** `TestOnlyArgumentsThatStaySmallAreDecodedAhead` and `TestArgumentsThatTakeMuchMemoryAreBoundedAndPaced` in `internal/executor/resolve`.

@@ -29,4 +29,4 @@ bystanders resent 526 times in one run under that load. In four more runs they r
 A watcher gives its caller's turn back before it encodes, so the spans are encoded side by side. A fix must hold a turn while a span is encoded, but not while it is written, or a slow reader would stop its caller's other watchers.
 `TestOneCallersWatchersLeaveAStarvedGatewayItsTurns` is expected to fail. It has a simulated processor, and measures the wait for a turn, not the refusals.
 
-**Test.** `TestACallersLongRequestsAreDecodedOneAtATime`, in `internal/api`, which fails if the wait is taken out.
+**Test.** `TestACallersLongRequestsAreDecodedOneAtATime`, in `internal/process/api`, which fails if the wait is taken out.

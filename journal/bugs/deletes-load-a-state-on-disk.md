@@ -12,4 +12,4 @@
 
 **Cost.** None. Such a slot still reads each value, one at a time.
 
-**Tests.** `TestASlotThatDeletesMuchOnDiskLoadsLittleOfItAtOnce` in `internal/state`.
+**Tests.** `TestASlotThatDeletesMuchOnDiskLoadsLittleOfItAtOnce` in `internal/executor/state`.

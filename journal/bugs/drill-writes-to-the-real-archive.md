@@ -14,4 +14,4 @@ another system, with failing archives.
 
 **Cost.** A drill's disks keep all that it archives.
 
-**Tests.** `TestADrillReadsItsArchiveAndNeverWritesThere` and the end of `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed`, in `internal/backup`.
+**Tests.** `TestADrillReadsItsArchiveAndNeverWritesThere` and the end of `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed`, in `internal/tools/backup`.

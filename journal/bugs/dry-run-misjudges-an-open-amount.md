@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestADryRunNeedsRoomForTheMostOfAnOpenAmount` and `TestADryRunShowsNoEventForAnOpenAmountOfNothing` in `internal/resolve`.
+**Test.** `TestADryRunNeedsRoomForTheMostOfAnOpenAmount` and `TestADryRunShowsNoEventForAnOpenAmountOfNothing` in `internal/executor/resolve`.

@@ -15,4 +15,4 @@ environment's signer pay, and `--out ""` sent what was to be written to a file.
 
 **Cost.** A file with an empty decider, or a signer without quotes, is refused with a message.
 
-**Tests.** `TestBundleFilesMeanOneThingOrAreRefused` and `TestAnEmptyFlagDoesNotStandForItsDefault` in `internal/cli`.
+**Tests.** `TestBundleFilesMeanOneThingOrAreRefused` and `TestAnEmptyFlagDoesNotStandForItsDefault` in `internal/tools/cli`.

@@ -1,6 +1,6 @@
 # A storage node with tiny segments rewrote one batch for ever
 
-**Found by** `TestANetworkOnAFolder` in `internal/archive`, which failed in 5 of 6 runs on crowded cores.
+**Found by** `TestANetworkOnAFolder` in `internal/process/archive`, which failed in 5 of 6 runs on crowded cores.
 
 **How it showed.** A node never got down to one segment on its disk. It had freed over 40 segments while idle, and went on.
 

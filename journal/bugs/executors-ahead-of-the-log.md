@@ -23,7 +23,7 @@ It stops with `ErrOtherLog`, and only on a final slot's proof.
 
 **The first attempt was undone.** It always waited for the slice itself, so a quiet chain's restart waited for archives that were down.
 It asked only after the first delivery, which may never come while the log stands, and comes late when most sequencers are down.
-`internal/fixture` asks for roots with one sequencer running, and failed 4 times in 10 (not measured again). The answer also reached the clock as a
+`internal/testing/fixture` asks for roots with one sequencer running, and failed 4 times in 10 (not measured again). The answer also reached the clock as a
 probe's, so an executor that was behind could count as ready. Each of the three has a test.
 
 | rejected | why |

@@ -11,4 +11,4 @@ as clients get it, which has every chain's word or the log's in its place. Until
 
 **Cost.** The page of a bundle with a silent chain takes up to 2 s longer.
 
-**Test.** `TestOneChainsWordDoesNotEndABundle` in `internal/explorer`.
+**Test.** `TestOneChainsWordDoesNotEndABundle` in `internal/process/explorer`.

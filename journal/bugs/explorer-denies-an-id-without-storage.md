@@ -13,4 +13,4 @@ asking. That page now also keeps asking while a chain is silent. An account's pa
 
 **Cost.** Beside a chain that claims every id at a place that cannot be read, a search for an account takes one more click.
 
-**Tests.** `TestAnIDWhoseBatchCannotBeReadIsNotDenied` in `internal/explorer` fails without the fix. The browser's test is "does not deny an id whose batch cannot be read".
+**Tests.** `TestAnIDWhoseBatchCannotBeReadIsNotDenied` in `internal/process/explorer` fails without the fix. The browser's test is "does not deny an id whose batch cannot be read".

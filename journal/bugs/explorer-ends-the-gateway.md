@@ -18,4 +18,4 @@ panicked must not go on.
 
 **Cost.** None.
 
-**Test.** `TestTheExplorersCallsHaveACaller` in `internal/api`, through the real service.
+**Test.** `TestTheExplorersCallsHaveACaller` in `internal/process/api`, through the real service.

@@ -12,4 +12,4 @@
 
 **Cost.** Behind holders that await another chain, a burst gets `busy` later. Still open: a second funded bundle that waits behind a first can be refused.
 
-**Test.** `TestLegsThatAreGoingToFailFillNoQueueBehindAFalseClaim` in `internal/resolve`. Its twin for a true claim is expected to fail.
+**Test.** `TestLegsThatAreGoingToFailFillNoQueueBehindAFalseClaim` in `internal/executor/resolve`. Its twin for a true claim is expected to fail.

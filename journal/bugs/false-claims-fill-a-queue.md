@@ -16,4 +16,4 @@ Now they count as at most 24 against it, and go first only after a holder has ab
 **Cost.** A burst on one key gets `busy` a round later, so its bundles hold their other keys a round longer. The tests of peak traffic and cross trades still abort nothing.
 A leg whose bundle another chain decides has no yes to show, and stays exposed.
 
-**Tests.** `TestFalseClaimsOnAKeyKeepNoFundedBundleOut` in `internal/resolve`.
+**Tests.** `TestFalseClaimsOnAKeyKeepNoFundedBundleOut` in `internal/executor/resolve`.

@@ -35,5 +35,5 @@ needs a new kind of verdict, by which the holder asks the deciding chain to give
 
 **Cost.** A small leg that is not yet confirmed elsewhere can wait behind a large one that is.
 
-**Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` and
+**Tests.** `TestAFloodOfSmallFalseClaimsKeepsNoFundedBundleOut` in `internal/executor/resolve`. `TestAFalseClaimBesideASilentChainKeepsNoFundedBundleOut` and
 `TestAFloodOfSmallFalseClaimsKeepsNoOtherPaymentOut` are expected to fail. There a payment of the whole counter aborts under 16 claims a slot. Under 8 it committed, some 20 slots late.

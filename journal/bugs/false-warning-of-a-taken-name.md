@@ -14,4 +14,4 @@ those that the chain has left under version 3 of the rules.
 
 **Cost.** None to calls. The warning goes by the folder's registry, so a folder that has yet to learn of the upgrade still gives it.
 
-**Test.** `TestAnOlderChainIsWarnedOnlyOfNamesThatAreStillTaken` in `internal/daemon`. Two of its cases fail without the fix.
+**Test.** `TestAnOlderChainIsWarnedOnlyOfNamesThatAreStillTaken` in `internal/process/daemon`. Two of its cases fail without the fix.

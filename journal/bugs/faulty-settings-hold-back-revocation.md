@@ -14,4 +14,4 @@ mistake into an outage. Decoding the keys alone misses errors of syntax.
 **Cost.** Such a revocation takes two seconds. A mistake that damages a key's digest revokes that key until it is mended. A file that cannot be
 opened, or is empty, revokes nothing.
 
-**Test.** `TestARemovedKeyIsRevokedThoughTheSettingsHaveAnError` in `internal/roles`.
+**Test.** `TestARemovedKeyIsRevokedThoughTheSettingsHaveAnError` in `internal/process/roles`.

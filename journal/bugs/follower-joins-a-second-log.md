@@ -9,4 +9,4 @@ second guard, and only a partial one: a follower that has just started, or that 
 
 **Cost.** One hash for a repeated slice.
 
-**Test.** `TestAFollowerStopsAtASecondLog` in `internal/follower`.
+**Test.** `TestAFollowerStopsAtASecondLog` in `internal/core/follower`.

@@ -17,4 +17,4 @@ A sequencer does not start from a backup's own folder. A real restore also asks 
 
 **Cost.** Operators' scripts need `--real`. A restore waits up to 3 s for machines that are gone. A clone of a whole machine is still that node, which no program on it can tell.
 
-**Test.** `TestAForgottenFlagDoesNotMakeADrillReal`, `TestOnlyTheVeryFolderOfARunningNodeIsRestoredWithoutAFlag` and `TestNoSequencerStartsFromAPlainCopyOfABackup` in `internal/cli`. `TestOnlyADrillIsRestoredBesideTheRunningNodes` in `internal/backup`.
+**Test.** `TestAForgottenFlagDoesNotMakeADrillReal`, `TestOnlyTheVeryFolderOfARunningNodeIsRestoredWithoutAFlag` and `TestNoSequencerStartsFromAPlainCopyOfABackup` in `internal/tools/cli`. `TestOnlyADrillIsRestoredBesideTheRunningNodes` in `internal/tools/backup`.

@@ -30,4 +30,4 @@ The other options were reasoned, and not built.
 | pad each turn of an open round | it mends one row, and every move would write more to the table's hot key |
 | keep the key of an empty balance | every account that was ever used would stay in the state of every bank |
 
-**Tests.** `growth_test.go` in `apps/cards`, `apps/exchange` and `internal/resolve`.
+**Tests.** `growth_test.go` in `apps/cards`, `apps/exchange` and `internal/executor/resolve`.

@@ -30,4 +30,4 @@ At first its round left with the next slot's reads, and `TestBadSubmissionsHarmN
 
 **Tests,** in `internal/gateway`: `TestAGatewayThatIsCutOffGivesNoFinalRefusal`, `TestAGatewayThatHasJustBeenCutOffGivesNoFinalRefusal`,
 `TestAGatewayThatHasMissedAResumptionDoesNotCallTheChainSuspended`, `TestAGatewayThatGoesDeafDoesNotCallTheNodesUnfit` and
-`TestAStorageNodeThatOnlyOneGatewayCannotHearIsNotGone`. In `internal/api`: `TestAGatewayThatIsBehindDeniesNoChain`.
+`TestAStorageNodeThatOnlyOneGatewayCannotHearIsNotGone`. In `internal/process/api`: `TestAGatewayThatIsBehindDeniesNoChain`.

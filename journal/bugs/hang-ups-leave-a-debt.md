@@ -14,4 +14,4 @@ since a watcher writes heartbeats while it waits, and one slow reader would hold
 
 **Cost.** None that was measured.
 
-**Test.** `TestWorkThatIsGivenUpLeavesNoDebt` in `internal/api`, where light work waited 90 s.
+**Test.** `TestWorkThatIsGivenUpLeavesNoDebt` in `internal/process/api`, where light work waited 90 s.

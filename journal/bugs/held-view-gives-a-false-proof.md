@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAHeldViewGivesNoFalseProof` in `internal/state`.
+**Test.** `TestAHeldViewGivesNoFalseProof` in `internal/executor/state`.

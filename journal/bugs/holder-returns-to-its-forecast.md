@@ -1,6 +1,6 @@
 # A holder went back to a key of its old forecast, over a later call
 
-**Found by** `TestEveryEndingIsThatOfItsSendersOrder` in `internal/resolve`, in 2 of 32,000 seeds of its first form.
+**Found by** `TestEveryEndingIsThatOfItsSendersOrder` in `internal/executor/resolve`, in 2 of 32,000 seeds of its first form.
 
 **How it showed.** A leg forecast one key, and at its turn held another. Its sender's later `Add` to the first went ahead. In a group the leg then set the first after all, and the `Add` was lost.
 

@@ -17,4 +17,4 @@ network, since the last nodes see their peers leave.
 **Cost.** One question to the core each second. A folder that only an earlier release has run has no mark, so this program writes its backup and
 then fails. So it does for a node that was restarted while its network was down.
 
-**Tests.** `TestABackupIsWholeOnlyIfItsNodeHasShownThatItHasItsPast` in `internal/backup`, and `internal/daemon/whole_test.go`.
+**Tests.** `TestABackupIsWholeOnlyIfItsNodeHasShownThatItHasItsPast` in `internal/tools/backup`, and `internal/process/daemon/whole_test.go`.

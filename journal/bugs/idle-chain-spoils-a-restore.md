@@ -13,4 +13,4 @@ An executor of an earlier release, or one that misses this question, still count
 
 **Cost.** One more round of questions in such a survey, and a second answer that a shared executor keeps for each chain.
 
-**Tests.** `TestAnIdleChainKeepsNoSlotsThatTheOthersCannotRun` in `internal/recovery`, and `TestAnExecutorTellsItsLastSlotWithWorkFromEmptyOnes` in `internal/executor`.
+**Tests.** `TestAnIdleChainKeepsNoSlotsThatTheOthersCannotRun` in `internal/tools/recovery`, and `TestAnExecutorTellsItsLastSlotWithWorkFromEmptyOnes` in `internal/executor`.

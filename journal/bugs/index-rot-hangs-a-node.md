@@ -13,4 +13,4 @@ index, or tries again. Writes no longer wait for merges, so a folder that is alr
 
 **Cost.** Nothing bounds the first level but the merges' own speed. Reads are slower while it is long.
 
-**Tests.** `failure_test.go` in `internal/kv/pebblekv`.
+**Tests.** `failure_test.go` in `internal/base/kv/pebblekv`.

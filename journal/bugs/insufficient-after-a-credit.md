@@ -15,4 +15,4 @@ as it is, since an abort is listed when its verdict lands, and has no place in t
 
 **Cost.** Such a transaction may wait for the patience, and then ends as `conflict`, which is worth retrying.
 
-**Test.** `TestATakeDoesNotFailAfterTheCreditThatCoversIt` in `internal/resolve`.
+**Test.** `TestATakeDoesNotFailAfterTheCreditThatCoversIt` in `internal/executor/resolve`.

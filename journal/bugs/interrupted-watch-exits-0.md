@@ -8,4 +8,4 @@
 
 **What lost.** Failing every interrupted watch: a service that follows a chain would then fail at each orderly stop.
 
-**Test.** `TestAWatchThatIsInterruptedBeforeItsEndFails` in `internal/cli` fails without the fix.
+**Test.** `TestAWatchThatIsInterruptedBeforeItsEndFails` in `internal/tools/cli` fails without the fix.

@@ -18,4 +18,4 @@ four cores that they shared with the network. A call that waits costs less than 
 
 **Cost.** Under `require_key` twice as many calls can be open. Heavy callers together get seven eighths of each limit. It still takes only about 270 addresses to hold all connections.
 
-**Tests.** `TestCallersWithoutARequiredKeyTakeNoCallFromThoseWithOne` and `TestAHundredAddressesLeaveANewcomerCallsAndConnections` in `internal/api/access`.
+**Tests.** `TestCallersWithoutARequiredKeyTakeNoCallFromThoseWithOne` and `TestAHundredAddressesLeaveANewcomerCallsAndConnections` in `internal/process/api/access`.

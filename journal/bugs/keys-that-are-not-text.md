@@ -13,4 +13,4 @@ Refusing such arguments in `Schedule` would fail a call for one user's title.
 
 **Cost.** Such arguments need [a mark](upgrade-changes-scheduled-text.md). A key's field that is tagged `json:"-"` is still lost.
 
-**Tests.** `internal/resolve/bytewise_test.go`.
+**Tests.** `internal/executor/resolve/bytewise_test.go`.

@@ -27,4 +27,4 @@ A write that replaces another of the same slot counts only for what it is larger
 number. In the first case the live heap now peaks at 216 MiB (360 MiB without the bundle), and in the second the state ends at 49 MiB. A slot of the older rules is
 as large in a replay as it was.
 
-**Tests.** `TestASlotsOutcomesAreBoundedAndLightOnesGoOn` and `TestLargeCallsAreBoundedHoweverTheyStayUnresolved` in `internal/resolve`.
+**Tests.** `TestASlotsOutcomesAreBoundedAndLightOnesGoOn` and `TestLargeCallsAreBoundedHoweverTheyStayUnresolved` in `internal/executor/resolve`.

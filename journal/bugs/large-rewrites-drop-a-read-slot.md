@@ -10,4 +10,4 @@
 
 **Cost.** On such a chain, held slots now take their memory, within the same bounds. A slot is held only if it is read between 32 and 64 MiB.
 
-**Test.** `TestAViewLastsWhileItIsReadThoughLargeValuesAreRewritten` in `internal/state`.
+**Test.** `TestAViewLastsWhileItIsReadThoughLargeValuesAreRewritten` in `internal/executor/state`.

@@ -12,4 +12,4 @@
 
 **Cost.** Nine bytes for such an appointment. Networks with slots over 83 ms ask for the time more often.
 
-**Tests.** `internal/resolve/agenda_test.go`.
+**Tests.** `internal/executor/resolve/agenda_test.go`.

@@ -13,4 +13,4 @@ That file goes only as the restore ends. At first it went as it began, so a rest
 
 **Cost.** A copy of a folder that had never run, with its files' times, passes for that folder, as it does without a restore.
 
-**Test.** `TestOnlyTheFolderOfAnUnusedKeyCountsAsOlderThanAPlanFromBeforeItsRestore` in `internal/backup`.
+**Test.** `TestOnlyTheFolderOfAnUnusedKeyCountsAsOlderThanAPlanFromBeforeItsRestore` in `internal/tools/backup`.

@@ -24,7 +24,7 @@ Other sizes pay nothing. `Store` may have twice the shards, and `AskShards` has 
 
 **Left.** Batches of earlier releases keep one shard a node. Groups of 10, 13 and so on bear f faults in all, which is at least three. Second shards there would double the load of the default group when it gets one more node.
 
-**Tests.** `TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch` in `internal/gateway`; `TestStorageNodesThatAreEmptiedInTurnLoseNothing`, again under traffic; `internal/dispersal/second_test.go`;
+**Tests.** `TestEmptyingANodeBesideALiarOfFourLosesNoSavedBatch` in `internal/gateway`; `TestStorageNodesThatAreEmptiedInTurnLoseNothing`, again under traffic; `internal/protocol/dispersal/second_test.go`;
 `TestTheLastHolderOfFourSavesABatchOnlyWithTwoShards`.
 
 With only groups at their bound, under traffic, all of 240 seeds pass. Without second shards, one of the first 60 fails.

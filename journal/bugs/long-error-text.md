@@ -14,4 +14,4 @@ at the switch, it is reported again as `conflict`.
 
 **Cost.** None.
 
-**Tests.** `TestALongErrorTextIsCutToWhatAReportCanCarry` and `TestALongErrorTextOfOlderRulesIsRestoredAndNotReportedAgain` in `internal/resolve`.
+**Tests.** `TestALongErrorTextIsCutToWhatAReportCanCarry` and `TestALongErrorTextOfOlderRulesIsRestoredAndNotReportedAgain` in `internal/executor/resolve`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** The cases of keepers in `internal/audit/loss_test.go`.
+**Test.** The cases of keepers in `internal/tools/audit/loss_test.go`.

@@ -11,4 +11,4 @@ the checkpoint that the owner must make. The give-up is not refused for that, si
 
 **Cost.** A search waits up to 5 s more for each affected chain with an executor that hangs.
 
-**Test.** `TestAFindingSaysWhoKeepsTheEffects` in `internal/audit`, and the case `forfeit-after-a-lost-vote` of `scripts/recovery`.
+**Test.** `TestAFindingSaysWhoKeepsTheEffects` in `internal/tools/audit`, and the case `forfeit-after-a-lost-vote` of `scripts/recovery`.

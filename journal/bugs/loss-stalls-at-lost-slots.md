@@ -13,4 +13,4 @@ span. That only makes the change longer.
 
 **Cost.** Up to 10 s if lost slots lie between lost batches.
 
-**Test.** `TestBatchesNextToLostSlotsCanBeGivenUp` in `internal/audit`.
+**Test.** `TestBatchesNextToLostSlotsCanBeGivenUp` in `internal/tools/audit`.

@@ -12,4 +12,4 @@
 
 **Cost.** A further look-up for each large value that is read during a migration, and some more slots at its end. Slots of version 4 still replay with the copies.
 
-**Tests.** `TestAMigrationCopiesNoLargeValueThatItReplaces` in `internal/resolve`.
+**Tests.** `TestAMigrationCopiesNoLargeValueThatItReplaces` in `internal/executor/resolve`.

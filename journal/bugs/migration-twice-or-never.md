@@ -23,5 +23,5 @@ goes on to a new version that says what to do. It also refuses going back past a
 **Cost.** An owner takes one step for each migration. A new migration needs a version number above all earlier ones. Balances that
 were migrated twice stay so: only their owner's next version can know what is right.
 
-**Tests.** `TestOnlyAChangeToAHigherVersionThanEverMigrates` in `internal/resolve`, `TestGoingBackAndOnAgainMigratesNothingTwice` in
+**Tests.** `TestOnlyAChangeToAHigherVersionThanEverMigrates` in `internal/executor/resolve`, `TestGoingBackAndOnAgainMigratesNothingTwice` in
 `app/apptest`, and `TestAnUpgradeThatPassesOverAMigrationIsRefused` in `internal/gateway`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a slip now fails the migration, which stops the chain until its program is mended.
 
-**Tests.** `TestAllStepsOfAMigrationSeeOneTime` and `TestAMigrationCannotScheduleACallThatCannotBeMade` in `internal/resolve`.
+**Tests.** `TestAllStepsOfAMigrationSeeOneTime` and `TestAMigrationCannotScheduleACallThatCannotBeMade` in `internal/executor/resolve`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a restore waits up to 3 s for sequencers that are gone. With no sequencer of the era running, nothing tells the two cases apart, and the admins sign again.
 
-**Test.** `TestNewKeysThatAreRestoredAfterTheirRecoveryHelpToStartItsEra` in `internal/backup`.
+**Test.** `TestNewKeysThatAreRestoredAfterTheirRecoveryHelpToStartItsEra` in `internal/tools/backup`.

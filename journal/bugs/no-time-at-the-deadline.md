@@ -13,4 +13,4 @@
 
 **Cost.** A leg that is woken while a call waits for the time takes a further run and a round of reports.
 
-**Tests.** `TestACallWhoseTurnComesAtItsDeadlineWaitsForTheTime` and the two after it, in `internal/resolve`.
+**Tests.** `TestACallWhoseTurnComesAtItsDeadlineWaitsForTheTime` and the two after it, in `internal/executor/resolve`.

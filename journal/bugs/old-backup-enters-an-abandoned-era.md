@@ -19,4 +19,4 @@ has a later era would hinder each restore after an ordinary recovery, and an ope
 A node that runs in a later era writes `eras/entered-ERA-PLACE`, where the place is [that of its folder](forgotten-flag-makes-a-drill-real.md). A backup enters an era that has lost slots unasked only if
 its own place is among those. Otherwise the operator names the era. That costs one small file for each boot, and `--era` for an older backup after a recovery on other machines. Refusing beats a guess here.
 
-**Tests.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` and `TestAnOlderBackupEntersUnaskedOnlyAnEraThatItsOwnNodeHasEntered` in `internal/backup`.
+**Tests.** `TestARestoreEntersNoEraThatItsLogHasOverrunUnlessThatIsNamed` and `TestAnOlderBackupEntersUnaskedOnlyAnEraThatItsOwnNodeHasEntered` in `internal/tools/backup`.

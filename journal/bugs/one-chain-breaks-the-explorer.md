@@ -16,4 +16,4 @@ claims are checked side by side, since a liar can name a slot that takes seconds
 
 A lying chain could still fill an account's history, so that others' outcomes came on later pages. [That has its own file](chain-crowds-others-off-an-accounts-pages.md).
 
-**Tests.** `TestOneChainTakesNothingOfAnothersFromAnAccountsPage` and `TestAChainThatClaimsEveryIDHidesNone` in `internal/explorer`.
+**Tests.** `TestOneChainTakesNothingOfAnothersFromAnAccountsPage` and `TestAChainThatClaimsEveryIDHidesNone` in `internal/process/explorer`.

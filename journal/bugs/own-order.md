@@ -31,5 +31,5 @@ signer ended 175 bundles in 300 slots, and over 290 with a signer each. A decidi
 twice, and aborts as `conflict` if it comes to need a key that a later call of its sender has used. After an
 outage longer than the report age, some bundles abort as `conflict` that would have committed.
 
-**Tests.** `internal/resolve/order_test.go` has each route. `checkSenderOrder` judges legs in all random schedules, by the keys
+**Tests.** `internal/executor/resolve/order_test.go` has each route. `checkSenderOrder` judges legs in all random schedules, by the keys
 that a serial run uses. All of these fail with the rule turned off.

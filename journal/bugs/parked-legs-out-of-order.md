@@ -45,4 +45,4 @@ committed every valid bundle, with p99s of 1,869 and 1,086 ms against 1,052 and 
 While a chain is down, a bundle that conflicts on a contended chain with its sender's earlier one for the dead chain aborts after 30 slots.
 A call that was ordered under version 2 may have overtaken, as it could then.
 
-**Tests.** `internal/resolve/aside_test.go` has each case, and `TestCrossTradesKeepUpWithOtherTraffic` two of those seeds. `checkSenderOrder` judges the legs of contended chains in all random schedules.
+**Tests.** `internal/executor/resolve/aside_test.go` has each case, and `TestCrossTradesKeepUpWithOtherTraffic` two of those seeds. `checkSenderOrder` judges the legs of contended chains in all random schedules.

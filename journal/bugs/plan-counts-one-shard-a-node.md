@@ -12,4 +12,4 @@
 
 **Cost.** A batch that an earlier release stored has one shard a node. A plan may keep it though it is lost, and it must then be given up.
 
-**Tests.** `TestAPlanCountsBothShardsOfANodeInASmallGroup` and `TestAPlanKeepsBatchesThatSilentStorageNodesMayHave` in `internal/recovery`.
+**Tests.** `TestAPlanCountsBothShardsOfANodeInASmallGroup` and `TestAPlanKeepsBatchesThatSilentStorageNodesMayHave` in `internal/tools/recovery`.

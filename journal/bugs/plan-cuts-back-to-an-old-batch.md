@@ -14,4 +14,4 @@ One executor's word is enough, since it can only make the plan keep more. `--los
 
 **Cost.** None.
 
-**Test.** `TestNoPlanUndoesAChainsSurvivingStateUnasked` in `internal/recovery`.
+**Test.** `TestNoPlanUndoesAChainsSurvivingStateUnasked` in `internal/tools/recovery`.

@@ -12,5 +12,5 @@
 
 **Cost.** One message. An index with [no entry for such a debt](undone-give-up-stops-a-chain.md) counts as having the batch, so the plan then only offers the earlier end.
 
-**Tests.** `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` and `TestAChainThatIsRunningGivenUpBatchesAgainIsNotStuck` in `internal/recovery`,
+**Tests.** `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` and `TestAChainThatIsRunningGivenUpBatchesAgainIsNotStuck` in `internal/tools/recovery`,
 and `TestANodeTellsARecoveryWhichGivenUpBatchesItLacks` in `internal/storage`.

@@ -12,4 +12,4 @@
 
 **Cost.** If a chain does need the batches, and the admins pass over the warning, they recover a second time. That happened in 2 of 3 runs of this case, in which the executors had no late enough state.
 
-**Test.** `TestARestoreOnlyOffersAnEndBeforeLostBatchesThatChainsMayNotNeed` in `internal/recovery`.
+**Test.** `TestARestoreOnlyOffersAnEndBeforeLostBatchesThatChainsMayNotNeed` in `internal/tools/recovery`.

@@ -16,5 +16,5 @@ A save deletes older checkpoints, so an executor with unsaved slots has the surv
 **Cost.** Two messages. If batches are lost, a survey can wait 20 s more, and asks each affected executor once for each end. A chain counts as needing a lost batch if it has any batch in that slot.
 A chain whose executors all lie can have the plan propose an end before lost batches, within those bounds.
 
-**Tests.** `TestAPlanEndsWhereTheSavedStatesLetEveryChainComeBack` and `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` in `internal/recovery`,
-`TestAnExecutorGoesOnFromTheStateThatItHasNamed` in `internal/executor`, and `TestEachSeatIsAskedForItsOwnSavedState` in `internal/cohost`.
+**Tests.** `TestAPlanEndsWhereTheSavedStatesLetEveryChainComeBack` and `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` in `internal/tools/recovery`,
+`TestAnExecutorGoesOnFromTheStateThatItHasNamed` in `internal/executor`, and `TestEachSeatIsAskedForItsOwnSavedState` in `internal/process/cohost`.

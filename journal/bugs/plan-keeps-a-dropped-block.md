@@ -18,5 +18,5 @@ notarization, which no answer has. Always going back to where all chains can run
 
 **What no plan can mend.** If one chain has lost a batch and another has run far past it, each end costs one of them. The admins choose.
 
-**Tests.** `TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted` and `TestAPlanKeepsNoSlotsThatNoChainCanRun` in `internal/recovery`, and
+**Tests.** `TestAPlanKeepsNoUnfinishedBlockWhoseBatchStorageHasDeleted` and `TestAPlanKeepsNoSlotsThatNoChainCanRun` in `internal/tools/recovery`, and
 `TestANodeTellsWhichBatchesOfAnUnfinishedBlockItHasDropped` in `internal/storage`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/recovery`.
+**Test.** `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/tools/recovery`.

@@ -16,4 +16,4 @@ If there is none, the command prints each end with its lists, and suggests none.
 
 **Cost.** The admins choose more often: whenever a chain that has run a lost batch must go back past it, and whenever busy chains stop at different slots. One guessed end, before the last run of lost batches, is no longer offered, since it rested on a threshold too.
 
-**Tests.** `cost_test.go` in `internal/recovery`.
+**Tests.** `cost_test.go` in `internal/tools/recovery`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestARealRestoreRefusesADrillsFolders` in `internal/backup`.
+**Test.** `TestARealRestoreRefusesADrillsFolders` in `internal/tools/backup`.

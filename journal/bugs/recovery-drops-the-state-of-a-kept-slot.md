@@ -21,4 +21,4 @@ The note of what was answered names a block already, but only the newest, which 
 More plans keep lost batches, which must then be given up.
 
 **Tests.** `TestAStateOfANotarizedBlockIsKeptOnlyIfTheEraHasThatBlock` in `internal/executor`, `TestAPlanKeepsAnUnfinishedBlockWhoseStateTheChainHasSaved` and `TestAPlanDropsNoStateThatCannotBeMadeAgain`
-in `internal/recovery`, and the case `only-executors-have-the-last-slots` of `scripts/recovery`.
+in `internal/tools/recovery`, and the case `only-executors-have-the-last-slots` of `scripts/recovery`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPlanThatKeepsNoGatewaysURLSaysThatClientsNeedAFile` in `internal/cli`.
+**Test.** `TestAPlanThatKeepsNoGatewaysURLSaysThatClientsNeedAFile` in `internal/tools/cli`.

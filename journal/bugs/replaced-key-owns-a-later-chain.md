@@ -34,8 +34,8 @@ Executors that made their own folders then need a further copy of the genesis da
 | `--keys-from` an EVM chain inherited nothing | that has no keys | it is refused |
 | 15,000 free accounts had a chain of 16 MiB born full | inherited keys count as state | [they come on top of the limit](strangers-break-a-registration.md) |
 
-The tests are in `internal/cli/chain_keys_test.go`.
+The tests are in `internal/tools/cli/chain_keys_test.go`.
 
 Keys that were replaced later in a registration [were still missed](key-replaced-during-a-registration.md).
 
-**Tests.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps`, and `TestANewChainInheritsReplacedKeys` in `internal/cli`.
+**Tests.** `TestAReplacedKeyOwnsNothingOnALaterChain` in `apps`, and `TestANewChainInheritsReplacedKeys` in `internal/tools/cli`.

@@ -22,4 +22,4 @@ A call that has entered a batch and then expires in an outage stays charged: its
 **Left.** The first copy at each gateway is still stored and counted by `usage`, and holds its room until the chain answers. It stays charged if the chain gives no outcome, or if its bundle ends by the log's word.
 `TestACopyThatAGatewayDoesNotKnowIsNotStoredAndTakesNoRoomMeanwhile` is the expected failure.
 
-**Tests.** `TestCopiesThatAGatewayDoesNotKnowLeaveAPassItsRoom`, `TestACallThatIsSentBackCostsItsPassNothing`, and `internal/pass/refund_test.go` for the bounds.
+**Tests.** `TestCopiesThatAGatewayDoesNotKnowLeaveAPassItsRoom`, `TestACallThatIsSentBackCostsItsPassNothing`, and `internal/protocol/pass/refund_test.go` for the bounds.

@@ -15,4 +15,4 @@ backup's last file, and is still under way, passes.
 
 **Cost.** None.
 
-**Test.** `TestARestoreRefusesAnArchiveThatIsNotAllThere` in `internal/backup`.
+**Test.** `TestARestoreRefusesAnArchiveThatIsNotAllThere` in `internal/tools/backup`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. If the chains turn out to need older batches too, the admins recover a second time.
 
-**Test.** `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` in `internal/recovery`.
+**Test.** `TestARestoreThatLosesAGiveUpEndsBeforeTheBatchesThatNoChainCouldRunAgain` in `internal/tools/recovery`.

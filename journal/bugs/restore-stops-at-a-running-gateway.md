@@ -11,4 +11,4 @@ Passing over every folder that is in use lost: a sequencer that runs without dat
 
 **Cost.** None.
 
-**Test.** `TestNoRunningNodeKeepsTheOthersFromBeingRestored` in `internal/backup`.
+**Test.** `TestNoRunningNodeKeepsTheOthersFromBeingRestored` in `internal/tools/backup`.

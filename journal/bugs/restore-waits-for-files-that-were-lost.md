@@ -9,4 +9,4 @@ That lasted until a later segment was archived. Only `--no-archive` got past it.
 
 **Fix.** It passes over the segments that the backup's own record of damage has as away.
 
-**Test.** `TestABackupDoesNotCountOnFilesThatWereLostBeforeIt` in `internal/disklog`.
+**Test.** `TestABackupDoesNotCountOnFilesThatWereLostBeforeIt` in `internal/core/disklog`.

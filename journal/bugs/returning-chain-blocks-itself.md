@@ -12,4 +12,4 @@
 
 **Cost.** None. The old data no longer has to be deleted.
 
-**Test.** The test of a shared executor's folder in `internal/layout/shared_test.go`.
+**Test.** The test of a shared executor's folder in `internal/process/layout/shared_test.go`.

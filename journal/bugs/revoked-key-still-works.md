@@ -14,7 +14,7 @@ previous keys stay, with a warning. With `require_key` and no key the gateway ru
 
 **Cost.** One small file is read each second. Other settings, and the quota of a key that stays, still take a restart.
 
-**Test.** `TestKeysFollowTheSettings` in `internal/api/access`.
+**Test.** `TestKeysFollowTheSettings` in `internal/process/api/access`.
 
 **A slip in the fix.** A test of it rewrote `node.toml` in place, slowly. The first half was valid and had no `[clients]`, so every key
 was revoked and its followers ended. A file that has lost `require_key` now counts as unreadable

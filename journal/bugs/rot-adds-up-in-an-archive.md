@@ -11,7 +11,7 @@ add up until one lost disk lost a batch.
 The bound did not hold. An outage skipped the turns that fell in it: in an earlier study, rot that was found on day 57 was found on day 126 after two days down. Setting `scrub` turned the bound off, also always for the
 index's pages. A restart ended the quick round.
 
-**Fix.** One durable cursor always reads the next file (`internal/disklog/round.go`). It does so when the file's turn in a round of 84 days has come, when the budget affords it, and once a minute after rot. It notes where it was on each day,
+**Fix.** One durable cursor always reads the next file (`internal/core/disklog/round.go`). It does so when the file's turn in a round of 84 days has come, when the budget affords it, and once a minute after rot. It notes where it was on each day,
 which gives the age of the oldest read. The round is shorter than the promise, so that an outage of five days breaks nothing.
 
 An audit asked only the third of the nodes that a batch needs, so it left most rot unread. Its `Fetch` now has `every_shard`, with which the gateway asks all nodes, and waits for those that are not suspect.
@@ -23,4 +23,4 @@ shares of the round. Turns alone were my wrong guess: after an outage of 400 day
 
 **Limit.** Until its turn, rot still counts as held. Nothing but a read can show it (`TestRotCountsAsHeldUntilItsFileIsRead`). An audit does not report the nodes that gave no shard.
 
-**Test.** `round_test.go`, `TestTheScrubKeepsPaceWithALargeArchive` and `TestTheFirstRotThatIsFoundHasAllOtherFilesRead` in `internal/disklog`; `TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive`; `TestAnAuditAsksEveryStorageNodeAndWaitsForADeadOneOnlyOnce`.
+**Test.** `round_test.go`, `TestTheScrubKeepsPaceWithALargeArchive` and `TestTheFirstRotThatIsFoundHasAllOtherFilesRead` in `internal/core/disklog`; `TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive`; `TestAnAuditAsksEveryStorageNodeAndWaitsForADeadOneOnlyOnce`.

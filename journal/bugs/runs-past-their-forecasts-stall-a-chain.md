@@ -23,4 +23,4 @@ Each counter now lists its unmarked legs.
 **Cost.** Three more indexes, which snapshots do not hold. A passed call far back in a long line may say `conflict` for its own lack of room. A call with over 32 counters
 may wait for its sender's legs though there is room for all. Digests of 60 random schedules under each version of the rules did not change with the first two fixes.
 
-**Tests.** Those of `internal/resolve/passed_test.go`, which count comparisons. Each fails without its fix.
+**Tests.** Those of `internal/executor/resolve/passed_test.go`, which count comparisons. Each fails without its fix.

@@ -12,4 +12,4 @@
 
 **Cost.** Five more lists when a node with an empty disk finds an empty archive.
 
-**Test.** `TestAnEmptyLogTakesUpAnArchiveThatLacksTheFirstSegments` in `internal/disklog`.
+**Test.** `TestAnEmptyLogTakesUpAnArchiveThatLacksTheFirstSegments` in `internal/core/disklog`.

@@ -13,4 +13,4 @@
 
 **Cost.** A second search if a node is silent. The command must reach storage's own ports.
 
-**Tests.** `TestAForfeitIsRefusedIfSilentStorageNodesMayHideALoss` in `internal/cli`, and the case `forfeit-after-a-lost-vote` of `scripts/recovery`.
+**Tests.** `TestAForfeitIsRefusedIfSilentStorageNodesMayHideALoss` in `internal/tools/cli`, and the case `forfeit-after-a-lost-vote` of `scripts/recovery`.

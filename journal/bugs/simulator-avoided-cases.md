@@ -22,4 +22,4 @@ The last row led to [two fixes](give-up-stops-a-chain.md).
 
 **Cost.** Some ten further seeds in CI.
 
-**Test.** `TestLostBatchesAreGivenUp` and `TestASharedExecutorLies` in `internal/simulate`.
+**Test.** `TestLostBatchesAreGivenUp` and `TestASharedExecutorLies` in `internal/testing/simulate`.

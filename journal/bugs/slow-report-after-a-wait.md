@@ -12,4 +12,4 @@
 
 **Cost.** One verdict. The abort names the deciding chain, and only its detail the other. A leg that has waited and whose chain then also misses one report can end so too.
 
-**Test.** `TestALongWaitAndASlowReportEndAsAConflict` and `TestADecidingLegSaysNoIfAnothersWaitHasTakenItsTurn` in `internal/resolve`.
+**Test.** `TestALongWaitAndASlowReportEndAsAConflict` and `TestADecidingLegSaysNoIfAnothersWaitHasTakenItsTurn` in `internal/executor/resolve`.

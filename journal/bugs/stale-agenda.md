@@ -16,4 +16,4 @@ One that is not due is passed over from version 5 on. The quirk `StaleAgenda` ke
 
 **Cost.** One comparison for each scheduled call (not measured).
 
-**Tests.** `internal/resolve/agenda_test.go`.
+**Tests.** `internal/executor/resolve/agenda_test.go`.

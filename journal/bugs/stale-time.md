@@ -13,4 +13,4 @@ Changes of keys are exempt, since a revocation may get its turn only at its dead
 
 **Cost.** A further run and a round of reports, on an idle chain only. That wait [may outlast the deadline](no-time-at-the-deadline.md).
 
-**Tests.** `TestACallThatATimerWakesSeesThePresentTime` in `internal/resolve`.
+**Tests.** `TestACallThatATimerWakesSeesThePresentTime` in `internal/executor/resolve`.

@@ -12,4 +12,4 @@
 
 **Cost.** It then checks one registry for each node.
 
-**Test.** `TestANodeIsFoundByAKeyThatOnlyItsOwnRegistryLists` in `internal/localnet`.
+**Test.** `TestANodeIsFoundByAKeyThatOnlyItsOwnRegistryLists` in `internal/tools/localnet`.

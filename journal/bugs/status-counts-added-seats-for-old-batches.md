@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestStatusCountsOnlyTheSeatsThatAnOldBatchLiesOn` in `internal/cli`.
+**Test.** `TestStatusCountsOnlyTheSeatsThatAnOldBatchLiesOn` in `internal/tools/cli`.

@@ -12,4 +12,4 @@
 
 **Cost.** One byte in a message between nodes, whose links have a new version in this release anyway.
 
-**Tests.** `TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt`, a case in `internal/cli/status_test.go`, and `TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit`, which now requires the cause too.
+**Tests.** `TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt`, a case in `internal/tools/cli/status_test.go`, and `TestASequencerThatLacksOldSlotsVotesButIsNeitherReadyNorFit`, which now requires the cause too.

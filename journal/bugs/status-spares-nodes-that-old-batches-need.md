@@ -12,4 +12,4 @@
 
 **Cost.** A size at which no batch was made counts too, so the figure can be too low.
 
-**Test.** `TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed` in `internal/health`.
+**Test.** `TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed` in `internal/tools/health`.

@@ -18,4 +18,4 @@ had storage unready for as long as that lasted. So a slot from the future may gr
 
 **Cost.** No storage node is ready, and there is no figure, from 4 s after the log stops.
 
-**Tests.** `TestANodeThatIsCutOffFromTheLogIsNotReadyAndGivesNoFigure` in `internal/storage`, and `current_test.go` in `internal/follower`.
+**Tests.** `TestANodeThatIsCutOffFromTheLogIsNotReadyAndGivesNoFigure` in `internal/storage`, and `current_test.go` in `internal/core/follower`.

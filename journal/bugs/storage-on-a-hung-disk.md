@@ -14,4 +14,4 @@ and is logged. An index that waits for room makes the disk count as full, which 
 **Cost.** None. An idle node notices a hung disk only at its next write.
 
 **Tests.** `TestANodeWhoseDiskHangsIsNeitherReadyNorCounted` and `TestAnIndexThatWaitsForRoomMakesTheDiskFull` in `internal/storage`, and
-`TestAStoreSaysThatItWaitsForRoom` in `internal/kv/pebblekv`.
+`TestAStoreSaysThatItWaitsForRoom` in `internal/base/kv/pebblekv`.

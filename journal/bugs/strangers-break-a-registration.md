@@ -12,4 +12,4 @@
 
 **Cost.** Data past 256 MiB is read twice. A liar can waste more of an observer's time. Strangers can still make a new chain's state as large as the older chain's limit, and its genesis data half as large again. No chain can refuse a retired key without knowing of it.
 
-**Test.** `TestANewChainInheritsReplacedKeys` in `internal/cli`, and `TestGenesisDataIsFetchedThoughItIsTooLargeToTakeOnTrust` in `internal/observer/uplink`.
+**Test.** `TestANewChainInheritsReplacedKeys` in `internal/tools/cli`, and `TestGenesisDataIsFetchedThoughItIsTooLargeToTakeOnTrust` in `internal/tools/observer/uplink`.

@@ -16,4 +16,4 @@ An account that has named a recovery key is not affected, since it has its room 
 | count room for an entry with each account's first key in the state | the chain would have to know its accounts, and a balance would count several times its size |
 | forget the entries of empty accounts | their stolen first keys would own them again |
 
-**Test.** `TestAFirstChangeOfKeysWaitsForRoomOnceTheReserveIsUsedUp` in `internal/resolve` asserts the refusal, and that a higher limit ends it.
+**Test.** `TestAFirstChangeOfKeysWaitsForRoomOnceTheReserveIsUsedUp` in `internal/executor/resolve` asserts the refusal, and that a higher limit ends it.

@@ -11,4 +11,4 @@
 
 **Cost.** An outage longer than `--timeout` ends a count. With such a gap, only a census from after it can count the chain.
 
-**Test.** The step "assets" of `TestCommandsOnALocalNetwork` in `internal/cli`, and `TestOnlyLongWaitsForTheStreamAreNoticed` in `internal/stall`.
+**Test.** The step "assets" of `TestCommandsOnALocalNetwork` in `internal/tools/cli`, and `TestOnlyLongWaitsForTheStreamAreNoticed` in `internal/process/stall`.

@@ -22,4 +22,4 @@ Running a waiting change in every slot makes it a heavy call, which a flood can 
 **Cost.** A change that follows its signer's revocation aborts as `conflict`. Strangers can drain half of the reserve, and then an account's first change is refused as before.
 Accounts are free and an entry takes room, so no bounded state can rule that out.
 
-**Tests.** `internal/resolve/revocation_test.go`, with an expected failure for the drained reserve.
+**Tests.** `internal/executor/resolve/revocation_test.go`, with an expected failure for the drained reserve.

@@ -16,5 +16,5 @@ The sweep goes on with the other files meanwhile.
 
 **Cost.** Up to 16 reads in 5 s for each file whose reads fail. A bad file takes 15 s, and [many are tried at once](unreadable-files-count-as-held.md).
 
-**Tests.** `TestAThrottledArchiveIsNoDamage` and `TestAFileThatFailsItsReaderIsSoonReported` in `internal/disklog`, and
+**Tests.** `TestAThrottledArchiveIsNoDamage` and `TestAFileThatFailsItsReaderIsSoonReported` in `internal/core/disklog`, and
 `TestAnUnreadableFileDoesNotHoldUpASweep` in `internal/storage`.

@@ -13,4 +13,4 @@ committed. The manual says that a refused attempt is never ordered, so a program
 
 **Cost.** None.
 
-**Test.** `TestACallThatTimesOutHasACode` in `internal/api`. It had pinned the wrong code.
+**Test.** `TestACallThatTimesOutHasACode` in `internal/process/api`. It had pinned the wrong code.

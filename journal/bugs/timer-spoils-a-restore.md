@@ -18,4 +18,4 @@ A field in the saved state lost, since older backups lack it. So did a file besi
 
 **Cost.** Two new messages. A plan beside a lost batch asks once for each page in which a chain had reports and no batch. After 3,000 such pages it takes the rest for work, and only names the earlier end.
 
-**Tests.** `TestAnExecutorDoesNotTellOfATimerAsWork` in `internal/executor`, and `TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds` in `internal/recovery`. After a restart: `TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork` there, and `TestASequencerTellsWhenAChainLastHadABatch`.
+**Tests.** `TestAnExecutorDoesNotTellOfATimerAsWork` in `internal/executor`, and `TestARunningLogCanGoBackToBeforeAGivenUpBatchThatAChainStillNeeds` in `internal/tools/recovery`. After a restart: `TestOnlyABatchInTheLogMakesAPlanKeepAChainsWork` there, and `TestASequencerTellsWhenAChainLastHadABatch`.

@@ -20,4 +20,4 @@ much confirmed work where every chain has a state to go on from.
 So the index also notes the slots of each give-up that it knows of, under one new key, and an era that loses one has those slots read again in the background. An index without that note reads all its slots again,
 if the era cuts it back. No page is written before the node has read the newest give-up's slot, so a new index adopts none that rests on a lost one.
 
-**Tests.** `TestAnEraThatLosesAGiveUpBringsItsDebtsBack` and `giveups_test.go` in `internal/storage`, and `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/recovery`.
+**Tests.** `TestAnEraThatLosesAGiveUpBringsItsDebtsBack` and `giveups_test.go` in `internal/storage`, and `TestGoingBackPastGiveUpsFirstNamesTheSlotBeforeAllTheirBatches` in `internal/tools/recovery`.

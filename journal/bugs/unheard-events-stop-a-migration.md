@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEventsThatNobodyHearsStopNoMigration` and `TestEventsThatNobodyHearsFailNoGenesis` in `internal/resolve`.
+**Test.** `TestEventsThatNobodyHearsStopNoMigration` and `TestEventsThatNobodyHearsFailNoGenesis` in `internal/executor/resolve`.

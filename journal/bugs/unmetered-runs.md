@@ -29,4 +29,4 @@ held key one at a time. While one user's heavy calls take all of a chain's time,
 are still bounded only by their number: 32,768 waiting calls can burn about 4 s before all are refused (estimated). Slots of the older
 rules replay as slowly as they ran. In the cases above, a bystander now waits at most 0.2 s and 1.3 s.
 
-**Tests.** `internal/resolve/cost_test.go`.
+**Tests.** `internal/executor/resolve/cost_test.go`.

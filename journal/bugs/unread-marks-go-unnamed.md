@@ -12,4 +12,4 @@
 
 **Cost.** Up to two more reads of one byte after a failed count.
 
-**Test.** `TestANodeThatCannotSeeWhoSharesItsArchiveSaysSoUntilItCan` in `internal/disklog`.
+**Test.** `TestANodeThatCannotSeeWhoSharesItsArchiveSaysSoUntilItCan` in `internal/core/disklog`.

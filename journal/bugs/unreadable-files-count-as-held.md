@@ -22,4 +22,4 @@ start in a small archive. That is as with wrong bytes. A restart forgets which f
 
 **Cost.** One read of a byte for each file after each start, and after a bad file. A folder's list opens each file. A loss or an outage can take two lists in place of one.
 
-**Tests.** `internal/disklog/unreadable_test.go` and `internal/archive/locked_linux_test.go`.
+**Tests.** `internal/core/disklog/unreadable_test.go` and `internal/process/archive/locked_linux_test.go`.

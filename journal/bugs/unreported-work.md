@@ -15,4 +15,4 @@ as `TestSlowLinksNeitherStretchSlotsNorBringAStorm` showed. It now counts as an 
 
 **Cost.** At most one more report after a chain's last work.
 
-**Tests.** `TestAReportCoversAScheduledCallThatWasTheLastWork` in `internal/resolve`.
+**Tests.** `TestAReportCoversAScheduledCallThatWasTheLastWork` in `internal/executor/resolve`.

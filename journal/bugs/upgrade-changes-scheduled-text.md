@@ -12,4 +12,4 @@
 
 **Cost.** One byte of such arguments.
 
-**Tests.** `TestAnUpgradeOfTheRulesChangesNoTextOfAScheduledCall` in `internal/resolve`.
+**Tests.** `TestAnUpgradeOfTheRulesChangesNoTextOfAScheduledCall` in `internal/executor/resolve`.

@@ -8,7 +8,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/sig/sigtest"
+	"harborline.example/harborline/internal/base/sig/sigtest"
 )
 
 // Every chain runs the shop. The last has a sponsor.

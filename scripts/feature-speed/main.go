@@ -19,11 +19,11 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/executor"
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/localnet"
-	"harborline.example/harborline/internal/roles"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/process/roles"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/tools/localnet"
 )
 
 const tries = 21

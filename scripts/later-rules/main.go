@@ -24,16 +24,16 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/health"
-	"harborline.example/harborline/internal/simulate/plant"
-	"harborline.example/harborline/internal/tomlfile"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/tomlfile"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/simulate/plant"
+	"harborline.example/harborline/internal/tools/health"
 )
 
 //go:embed release.toml
 var releaseFile []byte
 
-var newerFormat = plant.Edit{File: "internal/wire/registry_rules.go", Old: "const ClientFormat = ", New: "const ClientFormat = 1 + "}
+var newerFormat = plant.Edit{File: "internal/protocol/wire/registry_rules.go", Old: "const ClientFormat = ", New: "const ClientFormat = 1 + "}
 
 func laterRelease() ([]plant.Edit, error) {
 	var file struct {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/simulate/plant"
+	"harborline.example/harborline/internal/testing/simulate/plant"
 )
 
 func TestTheMadeUpReleaseFitsTheSource(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // stage is what the users must find. user.mjs has the same names.

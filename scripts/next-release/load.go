@@ -12,7 +12,7 @@ import (
 
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var payee = client.NewKey(client.Seed{1}).Public()

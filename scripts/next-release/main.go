@@ -25,11 +25,11 @@ import (
 
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/health"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/localnet"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/process/daemon"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/tools/health"
+	"harborline.example/harborline/internal/tools/localnet"
 )
 
 const (

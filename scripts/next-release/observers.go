@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/localnet"
+	"harborline.example/harborline/internal/process/daemon"
+	"harborline.example/harborline/internal/tools/localnet"
 )
 
 // observer is a process that runs through the whole upgrade, if it can.

@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/localnet"
-	"harborline.example/harborline/internal/system"
+	"harborline.example/harborline/internal/base/system"
+	"harborline.example/harborline/internal/tools/localnet"
 )
 
 const workload = `name = "observed"

@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/cputime"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/cputime"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 var (

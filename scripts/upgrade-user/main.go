@@ -27,7 +27,7 @@ import (
 
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/process/layout"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 const goldenFile = "testdata/legacy.golden"

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 var errUnwritable = errors.New("the value cannot be written as JSON")

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 // A space in front sends any object the general way.

@@ -1,4 +1,4 @@
-// The batches that the admins have given up, as in the Go package internal/wire. A chain takes some of them as empty. A bundle
+// The batches that the admins have given up, as in the Go package internal/protocol/wire. A chain takes some of them as empty. A bundle
 // in such a batch may still commit at a later place, so a copy of it there must prove no abort.
 
 import { bool, decode, hex32, list, struct, uint, uint64 } from "./codec.js";

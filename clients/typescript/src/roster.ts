@@ -182,7 +182,7 @@ export class Roster {
     }
   }
 
-  /** Takes an outline, as in the Go package internal/wire, from the genesis on. Only the names of other chains are left. */
+  /** Takes an outline, as in the Go package internal/protocol/wire, from the genesis on. Only the names of other chains are left. */
   async learnOutline({ steps, directory, directoryProof, chains }: Outline, wanted: readonly string[]): Promise<void> {
     let landmarks = wire.zeroHash;
     for (const step of steps) {

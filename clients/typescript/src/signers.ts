@@ -1,4 +1,4 @@
-// The kinds of signer, as in the Go package internal/sig. An account of any kind has 32 bytes, which say its kind.
+// The kinds of signer, as in the Go package internal/base/sig. An account of any kind has 32 bytes, which say its kind.
 // Unless it is an Ed25519 key, it is 20 bytes of its key's hash and then a tag.
 
 import { p256 } from "@noble/curves/nist.js";

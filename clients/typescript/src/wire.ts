@@ -1,4 +1,4 @@
-// What is hashed and signed, field for field as in the Go package internal/wire. clients/vectors.json holds both to
+// What is hashed and signed, field for field as in the Go package internal/protocol/wire. clients/vectors.json holds both to
 // the same bytes.
 
 import { platform } from "#platform";

@@ -8,7 +8,7 @@ import * as wire from "../src/wire.js";
 const [root, zeros] = ["01".padEnd(64, "0"), "0".repeat(64)];
 const admitted = (slot: number, hex: string) => ({ slot, change: decode(wire.change, Buffer.from(hex, "hex")) });
 
-// TestTheBytesOfActs in internal/wire holds the Go code to the same bytes.
+// TestTheBytesOfActs in internal/protocol/wire holds the Go code to the same bytes.
 const loss = admitted(100, `0901002901000a14011e${root}01010f`);
 const checkpoint = admitted(101, `0b0100450211${zeros}${zeros}010100`);
 

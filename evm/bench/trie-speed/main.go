@@ -25,8 +25,8 @@ import (
 	"github.com/ethereum/go-ethereum/triedb"
 	"github.com/ethereum/go-ethereum/triedb/pathdb"
 
-	"harborline.example/harborline/internal/cputime"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/base/cputime"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 func check(err error) {

@@ -3,7 +3,7 @@ package main
 
 import (
 	"harborline.example/harborline/evm/bench"
-	"harborline.example/harborline/internal/bench/command"
+	"harborline.example/harborline/internal/testing/bench/command"
 )
 
 func main() { command.Main(bench.New) }

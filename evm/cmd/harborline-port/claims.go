@@ -15,7 +15,7 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
-	"harborline.example/harborline/internal/cli"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 // payment is one that a command has made.

@@ -21,9 +21,9 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/system"
-	"harborline.example/harborline/internal/tomlfile"
+	"harborline.example/harborline/internal/base/system"
+	"harborline.example/harborline/internal/base/tomlfile"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 // assetDecimals is the most that an asset has, so that amounts fit 63 bits.

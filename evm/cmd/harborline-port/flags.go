@@ -18,11 +18,11 @@ import (
 
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/system"
-	"harborline.example/harborline/internal/textfile"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/system"
+	"harborline.example/harborline/internal/base/textfile"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 const localNode = "http://127.0.0.1:8545"

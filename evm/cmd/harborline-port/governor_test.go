@@ -14,7 +14,7 @@ import (
 
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/process/daemon"
 )
 
 const timelockText = `[

@@ -14,11 +14,11 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/watch"
 	"harborline.example/harborline/executor"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/observer"
-	"harborline.example/harborline/internal/release"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/release"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/process/daemon"
+	"harborline.example/harborline/internal/tools/cli"
+	"harborline.example/harborline/internal/tools/observer"
 )
 
 func main() {

@@ -20,7 +20,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/daemon"
+	"harborline.example/harborline/internal/process/daemon"
 )
 
 func wardenNames(count int) (names []string) {

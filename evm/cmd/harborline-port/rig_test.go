@@ -31,8 +31,8 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
-	"harborline.example/harborline/internal/layout"
-	"harborline.example/harborline/internal/localnet/localnettest"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 type contractStatus struct {

@@ -22,11 +22,11 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
-	"harborline.example/harborline/internal/api/keyed"
-	"harborline.example/harborline/internal/cli"
-	"harborline.example/harborline/internal/daemon"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/layout"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/process/api/keyed"
+	"harborline.example/harborline/internal/process/daemon"
+	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/tools/cli"
 )
 
 const recordFile = "signed.json"

@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/harborline/evm/port/books"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/textfile"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/textfile"
 )
 
 // LeavesDir is where a watcher's folder has a file for each statement from the accepted one on.

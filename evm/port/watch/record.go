@@ -14,7 +14,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port/ethereum"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/durable"
 )
 
 // Record is what a warden must remember. A recovery can take back a withdrawal that Ethereum has paid, and its money would then

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/harborline/internal/api/access"
+	"harborline.example/harborline/internal/process/api/access"
 )
 
 // Limits of one request.

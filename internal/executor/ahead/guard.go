@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/kv"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/kv"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The mark is a slot and its complement. Anything else, such as zeros or a torn write, marks nothing.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"maps"
 
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The file has an entry for each slot that a fork can be ahead: the slot, its block, and the digest after it. Each lies in

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 // linkTries allows for Saves that delete files while they are being linked.

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"io"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // An export is one checkpoint in one file, which can outlive its series and travel to other executors:

@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 func FuzzImport(f *testing.F) {

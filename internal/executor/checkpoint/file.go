@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 // A file is written once, and holds values in the order of their kinds:

@@ -9,11 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // following is the checkpoint of the next second, in which some ids were used up. They expire in the one after.

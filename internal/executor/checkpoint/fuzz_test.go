@@ -3,9 +3,9 @@ package checkpoint
 import (
 	"testing"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/codec/codectest"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/codec/codectest"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 func FuzzLabels(f *testing.F) {

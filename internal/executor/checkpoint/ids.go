@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/resolve"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/executor/resolve"
 )
 
 // A stored chunk has each id or mark as a zero and then its bytes. In a segment with records, it may have a varint instead:

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 const pagesName = "pages"

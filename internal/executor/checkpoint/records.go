@@ -1,9 +1,9 @@
 package checkpoint
 
 import (
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Release 0.1.0 kept the records of the last minutes in the segments, which are only read now.

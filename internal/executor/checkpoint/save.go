@@ -5,12 +5,12 @@ import (
 	"os"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 const (

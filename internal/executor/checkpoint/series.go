@@ -23,11 +23,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 // The label of a file that names pages has pagedVersion, and one that names a block has blockVersion.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // An archived table has its entries of accounts and ids in chunks, which are entries of the log, and so leave the disk with their

@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var benchIDs = flag.Int("ids", 2_000_000, "how many outcomes BenchmarkStore stores")

@@ -3,8 +3,8 @@ package history
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Gap is the slots past After, up to Until, whose records a store lacks.

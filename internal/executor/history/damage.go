@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Lose stops using the segments that some stretches of the log touch, so their slots become gaps. It reports whether

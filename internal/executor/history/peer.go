@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

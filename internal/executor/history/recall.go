@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/node"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/core/disklog"
 )
 
 // Reclaim makes room while there are gaps: it deletes each lost segment whose records the store has got again. It serves

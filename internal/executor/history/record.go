@@ -7,11 +7,11 @@ import (
 	"slices"
 	"weak"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/merkle"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A page of outcomes ends with the one that reaches either limit, so it always fits in a message. Replicas sign

@@ -6,10 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Rewind makes the store forget every record past a slot, durably and all at once. The log keeps their bytes, since the

@@ -3,8 +3,8 @@ package history
 import (
 	"errors"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A root vouches for the records before it only as far back as the newest gap. Those below a gap may be a replica's own false

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // index reads all tables of a state as one.

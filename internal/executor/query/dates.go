@@ -3,8 +3,8 @@ package query
 import (
 	"time"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // askAgainAfter is how long sequencers have to answer.

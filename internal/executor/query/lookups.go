@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // What passes these limits gets no answer, and is asked again.

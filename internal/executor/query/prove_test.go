@@ -8,10 +8,10 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func TestNoHalfMigratedStateIsProven(t *testing.T) {

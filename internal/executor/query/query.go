@@ -11,15 +11,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // patience is how long a read or a span may wait. Its gateway has asked again by then, or given up.

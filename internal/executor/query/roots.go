@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A hot key serves only a few legs in a round, and those that wait too long for it abort. So a gateway asks for a ticket before it

@@ -3,13 +3,13 @@ package recovery
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborline.example/harborline/internal/base/parallel"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/parallel"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // What is here works beside a core, or without one. Of a node.Config it uses only the network, the chain and the folders. It blocks.

@@ -3,13 +3,13 @@ package recovery
 import (
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

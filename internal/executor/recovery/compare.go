@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ErrOutvoted is why an executor stops when a quorum of its peers has other roots.

@@ -8,14 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 const (

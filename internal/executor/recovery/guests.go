@@ -3,7 +3,7 @@ package recovery
 import (
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // insurer puts a checkpoint on the shelf after each loss of batches or slots, since a replay of the chain may need those.

@@ -5,17 +5,17 @@ import (
 	"io/fs"
 	"syscall"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A store that cannot be loaded is set aside, since its fault may pass, or be the program's. Each start tries it again,

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"syscall"
 
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // trialName is the folder for the pages of a state that is loaded only to check it.

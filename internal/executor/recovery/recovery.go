@@ -11,14 +11,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ChoresEvery is the pace of checkpoints, and of whatever else is retried slowly.

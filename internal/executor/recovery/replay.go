@@ -7,16 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/ingest"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/follower"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 
-	"harborline.example/harborline/internal/disklog"
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // LastKept returns the last of the data folder's slots that the present era has. An era's record cannot tell whether the lost log went

@@ -3,9 +3,9 @@ package recovery
 import (
 	"time"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A changing root is told to the peers every tellEvery, and one that stands still every repeatEvery.

@@ -3,10 +3,10 @@ package recovery
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // TellSaved answers whoever plans a recovery. It reads the disk for one question at a time.

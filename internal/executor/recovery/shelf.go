@@ -9,13 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // shelf holds exported checkpoints: the states that a replay of the log may not give again. It lies outside the data

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -1,9 +1,9 @@
 package recovery
 
 import (
-	"harborline.example/harborline/internal/disklog"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // sparing frees a disk on which lost segments take the room that their records would need. They may be the only copy, so

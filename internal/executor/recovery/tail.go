@@ -5,14 +5,14 @@ import (
 	"io/fs"
 	"time"
 
-	"harborline.example/harborline/internal/durable"
+	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/checkpoint"
 	"harborline.example/harborline/internal/executor/history"
 	"harborline.example/harborline/internal/executor/replica"
+	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/executor/run"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/apps"
-	"harborline.example/harborline/internal/bench/traffic"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/traffic"
 )
 
 // busyCalls is a slot of 47 ms at 40,000 calls a second.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 // A migration of a state on disk holds up to maxListedBytes of keys, each of which takes listedKeyBytes besides itself.

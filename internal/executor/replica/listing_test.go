@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/state"
+	"harborline.example/harborline/internal/executor/state"
 )
 
 func TestKeysAreListedInPartsOfBoundedSize(t *testing.T) {

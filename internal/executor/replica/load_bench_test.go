@@ -9,8 +9,8 @@ import (
 	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // BenchmarkGenesis builds the first state of an exchange with a million accounts, as each start does until a walk has replaced it.

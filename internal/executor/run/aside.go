@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/replica"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package run
 import (
 	"encoding/binary"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Each write of a note or of a table of notes also holds the finalization of the newest block, right after the checksum. It shows

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // logMigrationEvery is the time between two lines about a migration's progress.

@@ -3,12 +3,12 @@ package run
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/pass"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
+	"harborline.example/harborline/internal/protocol/pass"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // chargesOf returns what the legs that a slot has just placed take from their passes. A copy takes nothing, since anyone can send one.

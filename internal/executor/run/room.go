@@ -8,12 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/resolve"
-	"harborline.example/harborline/internal/resolve/versioned"
-	"harborline.example/harborline/internal/state"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/executor/resolve/versioned"
+	"harborline.example/harborline/internal/executor/state"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -1,8 +1,8 @@
 package run
 
 import (
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // liveSpans is what an executor needs to send each slot's outcomes to the gateways that have watchers. A span leaves in the turn

@@ -3,7 +3,7 @@ package standby
 import (
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A primary calls the standbys once its report has waited a quarter longer than the slowest recent one, within these

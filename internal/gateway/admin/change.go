@@ -3,11 +3,11 @@ package admin
 import (
 	"time"
 
-	"harborline.example/harborline/internal/fitness"
+	"harborline.example/harborline/internal/core/fitness"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package admin
 import (
 	"fmt"
 
-	"harborline.example/harborline/internal/fitness"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/fitness"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // seatFitness holds a change of a seat back until the rest of its committee has shown that it can do without that seat.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // checkDealing refuses a change that leaves a storage group in use without a gateway, where its clients could not go when

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/fitness"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/fitness"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

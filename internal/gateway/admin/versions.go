@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // versionsPatience is how long an executor that is up may take to answer.

@@ -16,11 +16,11 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ErrOverloaded is the refusal of a gateway that is full.

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/knownbug"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/testing/knownbug"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // On starved cores slots are far apart, and saving is slow. The chain is then tried with little and looks prompt, so its burst grows.

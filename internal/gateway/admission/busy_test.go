@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // rush has a few signers send bundles for chains 1 and 2, each followed by a call on chain 2, which is never short of room.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // chain is one chain's window, and its progress as the log shows it. Lag counts slots, so a pause of the sequencers is

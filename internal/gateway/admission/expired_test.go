@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/sig"
+	"harborline.example/harborline/internal/base/sig"
 )
 
 func TestWhatGoesInNoBatchNeedsNoRoomAtADeadChain(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A leg on an EVM chain may use its gas and then fail, and an abort pays nothing. Keys are free, so failures are limited by caller.

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // gate is the one part of a Control that other goroutines touch. It refuses what surely would find no room to wait for the

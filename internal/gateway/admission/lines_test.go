@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // The lines lose packets whenever more than their room is under way. Nothing is ever late.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // A chain's queue has a part for each caller, and the callers take turns. Within a caller's part, submissions go in the

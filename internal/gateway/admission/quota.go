@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // All gateways see a quota's debt in the log. A caller who has lately spent a whole burst may add to it only while it is

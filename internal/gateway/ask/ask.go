@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
 )
 
 // Cancel ends a caller's interest: its callback is not called again. It must be called as an event, and may be called

@@ -1,6 +1,6 @@
 package ask
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // Budget bounds the open questions of one kind for each chain, so that a chain that does not answer holds up only its
 // own. No caller may hold more than stays free: one gets at most half, and many still leave room for a newcomer.

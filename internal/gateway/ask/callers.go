@@ -3,7 +3,7 @@ package ask
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // Callers are those who wait for the same answer.

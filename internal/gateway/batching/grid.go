@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // grid has the moments at which busy lanes seal. They are a beat apart, and the same for all gateways, so that a beat's batches

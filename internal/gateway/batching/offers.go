@@ -3,8 +3,8 @@ package batching
 import (
 	"time"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 func (b *Batcher) offer(batch *batch, to []wire.NodeID) {

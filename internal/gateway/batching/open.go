@@ -3,7 +3,7 @@ package batching
 import (
 	"cmp"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // tellOpen answers a storage node that has started, and may have lost what it signed for. Every pending batch counts,

@@ -3,7 +3,7 @@ package batching
 import (
 	"time"
 
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
 )
 
 // Batches.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"harborline.example/harborline/internal/timing"
+	"harborline.example/harborline/internal/base/timing"
 )
 
 const (

@@ -3,8 +3,8 @@ package batching
 import (
 	"time"
 
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // unsigned remembers batches that were given up without a certificate. If their callers have left, no further batch shows whether

@@ -3,8 +3,8 @@ package pending
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Executors that run ahead sign a slot's outcomes twice: when its block is proposed, and when it is final. The first

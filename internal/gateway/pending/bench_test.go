@@ -8,17 +8,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/batching"
 	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 type wallClock struct{ node.Env }

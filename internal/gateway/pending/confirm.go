@@ -3,8 +3,8 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // doubt is the refusal of a submission by a registry or a time that may have been out of date.

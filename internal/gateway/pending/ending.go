@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // logWord is the log's word in place of a chain's.

@@ -3,8 +3,8 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // fullIDs has, by chain and executor, the last wire.IDsFull that each sent.

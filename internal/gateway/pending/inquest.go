@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/query"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // inquests look for the log's proof of an ending, in place of the word of a chain that gives none. proof.Inquest has the

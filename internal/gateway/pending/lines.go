@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A client that keeps its senders' submissions in lines names those that each follows. A flight enters a batch only behind

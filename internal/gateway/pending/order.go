@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/batching"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A chain aborts a call that reaches the log after a later one of its sender. To cause no such abort, a gateway saves a

@@ -6,13 +6,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/gateway/quorum"
 	"harborline.example/harborline/internal/gateway/update"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/quorum"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // outcomes turns executors' Results into outcomes that a quorum stands for. It checks their signatures only for a taker that

@@ -3,8 +3,8 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Bounds.

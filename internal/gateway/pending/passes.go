@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/gateway/batching"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/pass"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/pass"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 var errNewSponsors = refusal.New(refusal.Unavailable, "the chain's sponsors changed while it waited").After(20 * time.Millisecond)

@@ -5,7 +5,7 @@ import (
 
 	"harborline.example/harborline/internal/gateway/admission"
 	"harborline.example/harborline/internal/gateway/batching"
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // A bundle that may hold a hot key is blocked in admission's queues until it has its ticket. That is asked for only once its

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/gateway/admission"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // waiting has the flights that wait to be admitted. Each keeps its place without a

@@ -3,7 +3,7 @@ package pending
 import (
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
+	"harborline.example/harborline/internal/protocol/refusal"
 )
 
 // A gateway that wakes from a pause has saved nothing for a while, and is behind the log. That looks like an outage, but it

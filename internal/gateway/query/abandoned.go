@@ -2,7 +2,7 @@ package query
 
 import (
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // abandoned has the questions that executors still hold for reads that have ended. Each keeps its caller's place, or a caller who

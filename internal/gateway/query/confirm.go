@@ -3,8 +3,8 @@ package query
 import (
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/view"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // maxUnconfirmed bounds the refusals that wait for the barrier: a slot's worth at four million a second. One that finds

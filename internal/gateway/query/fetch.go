@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

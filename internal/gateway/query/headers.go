@@ -4,8 +4,8 @@ import (
 	"container/list"
 
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // headersAtOnce are asked for one caller. That is half of what a sequencer takes from a gateway.

@@ -1,8 +1,8 @@
 package query
 
 import (
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // FetchListed rebuilds the section that a chain's proven slice lists for a batch. It gives nil if that cannot be had now. The

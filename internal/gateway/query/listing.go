@@ -3,10 +3,10 @@ package query
 import (
 	"time"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

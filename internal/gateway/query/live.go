@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/quorum"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/gateway/quorum"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // While a chain has callers at the end of the log, its executors send a live span for each slot with outcomes. That only

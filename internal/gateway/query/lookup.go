@@ -8,8 +8,8 @@ import (
 
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // maxLookups bounds the callers that wait for one chain.

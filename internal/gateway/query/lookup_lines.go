@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"time"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // searchesAtOnce are asked of a chain for one caller. Its executors search for bare ids in the order of their arrival, maybe in the archive.

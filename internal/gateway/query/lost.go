@@ -1,8 +1,8 @@
 package query
 
 import (
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // maxLostWords bounds the questions for which sequencers' words are being counted. They repeat them when asked again.

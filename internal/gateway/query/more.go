@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // morePages bounds the pages that one call of FetchMore reads.

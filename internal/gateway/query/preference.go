@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // demotedFor is how long an executor that failed to help is asked last. After that one slow question finds out whether

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/proof"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/proof"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ErrLater says that the log or storage could not be read now.

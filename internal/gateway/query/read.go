@@ -9,11 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/metric"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

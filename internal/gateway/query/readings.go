@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/quorum"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/gateway/quorum"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -3,8 +3,8 @@ package query
 import (
 	"time"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // What it costs to check an executor's share of a span or a listing.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -1,6 +1,6 @@
 package query
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // An executor that has yet to learn of a takeback still signs the old outcomes, and nothing in a signature tells the two apart.
 // But none reaches the slot of that change without knowing it.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/gateway/update"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // How much of the recent past a gateway keeps for people to look at. The oldest is overwritten.

@@ -3,10 +3,10 @@ package relay
 import (
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/ask"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

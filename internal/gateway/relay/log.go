@@ -3,12 +3,12 @@ package relay
 import (
 	"time"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/gateway/query"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

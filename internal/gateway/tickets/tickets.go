@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/dryrun"
+	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/executor/dryrun"
 	"harborline.example/harborline/internal/gateway/admission"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/timing"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

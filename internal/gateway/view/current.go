@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // ErrBehind names no chain, so a client takes it for this gateway's fault and turns to another.

@@ -4,8 +4,8 @@ package view
 import (
 	"time"
 
-	"harborline.example/harborline/internal/refusal"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // View is written by the gateway's wiring, before any part hears of a slot. The parts only read it, and all but

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A gateway announces a batch as it stores it. A leader may propose the batch on that hint, and votes then wait for its

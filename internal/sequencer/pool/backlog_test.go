@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer/pool/pooltest"
-	"harborline.example/harborline/internal/wire"
 )
 
 func TestALanesBacklogIsSpreadOverBlocks(t *testing.T) {

@@ -3,8 +3,8 @@ package pool
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // maxGatewayChanges bounds one gateway's changes in the pool.

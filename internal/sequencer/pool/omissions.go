@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The pool times how long its batches and reports wait, so that a voter can tell a leader that leaves them out (consensus/omissions.go).

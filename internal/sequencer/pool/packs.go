@@ -3,9 +3,9 @@ package pool
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // pendingPack has passed pack.CheckReceipts under a storage epoch.

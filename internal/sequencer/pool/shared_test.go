@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer/pool"
 	"harborline.example/harborline/internal/sequencer/pool/pooltest"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // sharedLog has one slot. Chains 1 and 2 have the same executors, and chain 3 has its own.

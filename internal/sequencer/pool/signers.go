@@ -3,9 +3,9 @@ package pool
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/ledger"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The pool keeps the certificate of a batch that was ordered on a hint, until a later block has listed its signers.

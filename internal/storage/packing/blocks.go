@@ -3,7 +3,7 @@ package packing
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

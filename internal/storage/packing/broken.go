@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sort"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A pack is broken while so many members say that they lack it that the others cannot rebuild it. That takes more faults than the

@@ -3,9 +3,9 @@ package packing
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

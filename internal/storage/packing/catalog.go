@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // No slice shows a pack. So the sequencers name the slot that ordered the group's newest, and its block names the slot of the one before.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

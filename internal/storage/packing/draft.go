@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // lingerTicks is how long a draft outlasts its offer, for a member that is still copying its stripe.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // One check serves a new disk, a successor that adopts a bucket, and the routine: it reads a stripe's tree and one of its chunks.

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // keptOffers of each range are remembered: those of the latest turns.

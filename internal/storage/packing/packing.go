@@ -25,10 +25,10 @@ import (
 	"cmp"
 	"time"
 
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

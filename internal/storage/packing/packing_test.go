@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/fitness"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/recovery"
-	"harborline.example/harborline/internal/sim"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/core/fitness"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
+	"harborline.example/harborline/internal/tools/recovery"
 )
 
 func TestHistoryIsKeptOnceAndBearsFiveLostNodes(t *testing.T) {

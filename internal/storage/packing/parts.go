@@ -3,9 +3,9 @@ package packing
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const (

@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/dispersal"
-	"harborline.example/harborline/internal/node"
-	"harborline.example/harborline/internal/retrieval"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/dispersal"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/sim"
 	"harborline.example/harborline/internal/storage"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 const (

@@ -1,8 +1,8 @@
 package packing
 
 import (
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // startShelving stores this node's stripe of the first offer that has its vouchers.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // flightChunks of a transfer are fetched before they are written.

@@ -3,9 +3,9 @@ package packing
 import (
 	"slices"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/spans"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // This file decides who tries what, and when. Members may disagree on all of it, which costs only time, or a stripe that no log orders.

@@ -3,8 +3,8 @@ package packing
 import (
 	"errors"
 
-	"harborline.example/harborline/internal/pack"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/protocol/pack"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // startVouching verifies the first offer that needs this node's word. A builder verifies its own draft like any other.

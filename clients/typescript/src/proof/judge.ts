@@ -1,4 +1,4 @@
-// This folder decides which of a gateway's answers a client may believe, as the Go package internal/proof does. It does
+// This folder decides which of a gateway's answers a client may believe, as the Go package internal/protocol/proof does. It does
 // no input or output, and reads no clock. Each check takes canonical bytes, and throws if they do not prove the answer.
 //
 // Every answer comes with the gateway's newest final header. The header must be recent by the client's own clock, so

@@ -1,4 +1,4 @@
-// The stream's two kinds of message, field for field as in the Go package internal/api/frame.
+// The stream's two kinds of message, field for field as in the Go package internal/process/api/frame.
 
 import { bool, bytes, type Codec, type Decoded, list, marked, struct, text, uint, uint32 } from "../codec.js";
 import { maxReplyBytes } from "../platform/platform.js";

@@ -1,0 +1,53 @@
+package follower_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/follower"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/testing/sim"
+)
+
+// neighbours stands for the other seats of a shared executor, which get every slot first from one sequencer.
+type neighbours struct {
+	node.Commons
+	source uint8
+}
+
+func (neighbours) Proven(wire.Slot, sig.Hash) bool      { return false }
+func (neighbours) NoteProven(wire.Slot, sig.Hash)       {}
+func (n neighbours) FirstSource(uint8, wire.Slot) uint8 { return n.source }
+
+func TestASeatJoinsItsNeighboursUnlessTheirSourceStarvesIt(t *testing.T) {
+	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))
+	for _, id := range w.Network.Sequencers().Nodes {
+		require.NoError(t, w.Add(id, sequencer.Start).Start())
+	}
+	w.AddEmptyStorage()
+	var r reader
+	theirs, seat := w.Network.Sequencers().Nodes[1], w.Network.Executors(1).Nodes[0]
+	require.NoError(t, w.Add(seat, func(cfg node.Config) (node.Core, error) {
+		cfg.Commons = neighbours{source: theirs.Index}
+		r.Follower = follower.New(cfg, follower.Options{Topic: 1, EverySlot: true, Deliver: func(*wire.ProvenSlice) {}})
+		return r, nil
+	}).Start())
+	joined := func() bool { return r.Source() == theirs }
+	require.False(t, joined())
+	require.True(t, w.RunUntil(2*time.Second, joined))
+
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if from.ID == theirs && to.ID == seat {
+			return nil
+		}
+		return m
+	}
+	require.True(t, w.RunUntil(5*time.Second, func() bool { return !joined() }))
+	require.False(t, w.RunUntil(9*time.Second, joined))
+	require.True(t, w.RunUntil(2*time.Second, joined))
+}

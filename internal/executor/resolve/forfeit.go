@@ -1,0 +1,60 @@
+package resolve
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// A chain that cannot reach its admitted verdicts again follows them instead, up to the slot that admitted the forfeit. It makes no
+// report, and its legs hold nothing. Its own reports count as any other chain's do, and a leg runs only once the log has
+// committed its bundle. If it then fails, it is forfeited: the bundle stands on its other chains alone.
+
+var forfeited = wire.Reason{Cause: wire.Failed, Name: "forfeited", Detail: "its bundle committed, but the chain has lost what this leg needs"}
+
+// forfeits holds for a little longer if an admitted yes may still be open, since that leg has no holds.
+func (c *Chain) forfeits() bool {
+	until := c.cfg.Forfeit
+	return until != 0 && (c.slot <= until || (c.confirmed <= until && c.slot <= c.confirmed+c.cfg.Params.Deadline))
+}
+
+// dropVerdicts begins each such slot. Only the first finds anything to drop.
+func (c *Chain) dropVerdicts() {
+	if len(c.unconfirmed) > 0 {
+		c.rollBack()
+	}
+	for _, e := range slices.Clone(c.legs) {
+		if it := e.item; it.stage != voted || !it.shared || len(it.effect.touches) > 0 {
+			c.endForecast(it)
+			if it.stage == voted {
+				c.releaseHolds(it, false)
+			} else {
+				c.endWait(it)
+			}
+			c.awaitLog(it)
+		}
+	}
+}
+
+// awaitLog gives a leg the stage of one that runs at its commit.
+func (c *Chain) awaitLog(it *item) {
+	it.dropClaims()
+	c.setRevoked(it, nil)
+	it.effect, it.shared, it.ran, it.output = effect{}, true, setting{}, 0
+	c.keep(it, voted)
+}
+
+// commitOrForfeit is the run of a leg whose bundle has committed.
+func (c *Chain) commitOrForfeit(it *item) {
+	if it.refused() || c.migration.active() {
+		c.record(it, forfeited, c.cfg.Chain)
+		return
+	}
+	result := c.invoke(it, terms{setting: c.setting(), sees: finalState})
+	if result.Err != nil || !it.amounts.keepsValues(c.cfg.Chain, result.Values) {
+		c.record(it, forfeited, c.cfg.Chain)
+		return
+	}
+	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
+	c.record(it, wire.Reason{}, 0)
+}

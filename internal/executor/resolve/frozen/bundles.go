@@ -1,0 +1,223 @@
+package frozen
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// ownReport is a report that this chain made and has not seen in the log.
+type ownReport struct {
+	*wire.Report
+	hash sig.Hash
+}
+
+func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
+
+func (c *Chain) sameReport(a, b *wire.Report) bool {
+	return a.Slot == b.Slot && a.Prev == b.Prev && (a.Fingerprint == b.Fingerprint || c.slot <= c.cfg.ForgivenUntil) &&
+		slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
+			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains) &&
+				slices.Equal(a.Values, b.Values)
+		})
+}
+
+func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
+
+func (c *Chain) open(it *item) {
+	if c.legs.add(it); it.refused() {
+		c.refusedLegs++
+	}
+	c.charge(it, it.awaited(), (*line).add)
+}
+
+// charge adds a leg to the lines of some of its counterparts, or removes it.
+func (c *Chain) charge(it *item, legs legSet, change func(*line, *item)) {
+	for ; legs != 0 && !it.refused(); legs &= legs - 1 {
+		if chain := it.chains[legs.first()]; chain != c.cfg.Chain {
+			change(c.counterpart(chain), it)
+		}
+	}
+}
+
+// counterpart returns the legs that wait for a chain's verdict.
+func (c *Chain) counterpart(chain wire.ChainID) *line {
+	for int(chain) >= len(c.counterparts) {
+		c.counterparts = append(c.counterparts, nil)
+	}
+	return &c.counterparts[chain]
+}
+
+// openLeg finds the leg that a verdict speaks of. Every chain of a bundle judges this alike, and a verdict that
+// passes is shown to all of them, so a chain that lies cannot set them apart.
+func (c *Chain) openLeg(v *wire.Verdict) *item {
+	if it := c.items[v.ID]; it != nil && it.isLeg() && it.place == v.Place && slices.Equal(it.chains, v.Chains) {
+		return it
+	}
+	return nil
+}
+
+// count takes an admitted report.
+func (c *Chain) count(r *wire.Report) error {
+	if r.Chain == c.cfg.Chain {
+		if len(c.unconfirmed) == 0 || !c.sameReport(c.unconfirmed[0].Report, r) {
+			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", resolve.ErrDiverged, r.Slot, c.slot)
+		}
+		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
+	}
+	for i := range r.Verdicts {
+		if it := c.openLeg(&r.Verdicts[i]); it != nil {
+			c.vote(it, r.Chain, &r.Verdicts[i])
+		}
+	}
+	return nil
+}
+
+func (c *Chain) vote(it *item, chain wire.ChainID, v *wire.Verdict) {
+	leg := slices.Index(it.chains, chain)
+	if leg < 0 || it.votes&(1<<leg) != 0 {
+		return
+	}
+	switch reason := it.amounts.judge(chain, v); {
+	case reason.Cause != wire.Committed || it.missingVotes() == 1:
+		// The words are another chain's, and end up in answers that must be text.
+		reason.Name, reason.Detail = strings.ToValidUTF8(reason.Name, ""), strings.ToValidUTF8(reason.Detail, "")
+		c.resolve(it, reason, chain)
+	default:
+		before := it.awaited()
+		it.votes |= 1 << leg
+		if it.decider != 0 && wire.LateYes(c.cfg.App.Rules(), c.cfg.Params, it.place, c.slot) {
+			it.late |= 1 << leg
+		}
+		c.charge(it, before&^it.awaited(), (*line).remove)
+		c.charge(it, it.awaited()&^before, (*line).add)
+		c.markDirty(it)
+		if it.stage == parked && c.mayDecide(it) {
+			c.wake(it)
+		}
+	}
+}
+
+// resolve ends a bundle on this chain.
+func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
+	if c.legs.remove(it); it.refused() {
+		c.refusedLegs--
+	}
+	c.charge(it, it.awaited(), (*line).remove)
+	c.endForecast(it)
+	switch it.stage {
+	case stacked:
+		c.promote(it, reason)
+		return
+	case voted:
+		if c.releaseHolds(it); reason.Cause == wire.Committed {
+			if it.shared {
+				c.rerun(it)
+			}
+			c.slideUnder(&it.effect)
+		}
+	default:
+		c.ready.removeAt(it.turn, it)
+		c.wakeYielders(c.stopWaiting(it))
+		c.leaveLine(it)
+	}
+	c.record(it, reason, culprit)
+}
+
+// record gives an item its outcome, and applies its effect if it committed.
+func (c *Chain) record(it *item, reason wire.Reason, culprit wire.ChainID) {
+	c.conclude(it, &it.effect, reason, culprit)
+}
+
+func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.ChainID) {
+	c.endForecast(it)
+	outcome := wire.Outcome{ID: it.id, Place: it.place, Reason: reason, Culprit: culprit}
+	if reason.Cause == wire.Committed {
+		outcome.Culprit, outcome.Result, outcome.Events = 0, e.result, e.events
+		c.overtake(it, e)
+		for i := range e.touches {
+			if t := &e.touches[i]; t.written {
+				c.keys.write(t.cell, t.value)
+			} else if t.changes() {
+				c.keys.write(t.cell, t.apply(c.keys.read(t.cell)))
+			}
+		}
+	}
+	c.ended = append(c.ended, outcome)
+	c.endedFor = append(c.endedFor, it.gateway)
+	c.endedBy = append(c.endedBy, wire.Call{Signer: it.signer, Method: it.method})
+	if it.stage = done; it.kept {
+		delete(c.items, it.id)
+		c.backlogBytes -= it.size
+		c.largeBytes -= it.large
+		c.markDirty(it)
+	}
+}
+
+// rollBack runs all that is unconfirmed again, because a report missed the log. The reports that were built on
+// it can never be admitted, so none of their verdicts will ever count.
+func (c *Chain) rollBack() {
+	c.counts.Rollbacks++
+	again, stackLost := c.stack, len(c.stack) > 0
+	for _, it := range again {
+		c.uncover(it)
+	}
+	for _, r := range c.unconfirmed {
+		for i := range r.Verdicts {
+			if it := c.openLeg(&r.Verdicts[i]); it != nil && it.stage == voted {
+				c.releaseHolds(it)
+				again = append(again, it)
+			}
+		}
+	}
+	c.stack, c.unconfirmed = nil, nil
+	slices.SortFunc(again, byPosition)
+	for _, it := range again {
+		var no wire.Reason
+		if it.stage == voted {
+			no = c.verdictAgain(it, stackLost)
+		}
+		c.loseRoom(it)
+		it.effect, it.stackedAt, it.ran, it.shared = effect{reason: no}, 0, setting{}, false
+		it.overtaken, it.output = false, 0
+		c.wake(it)
+	}
+}
+
+func (c *Chain) fireTimers() {
+	if len(c.unconfirmed) > 0 && c.unconfirmed[0].Slot+c.cfg.Params.ReportAge <= c.slot {
+		c.rollBack()
+	}
+	for len(c.legs) > 0 && c.deadline(c.legs[0].item) <= c.slot {
+		it := c.legs[0].item
+		c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.culprit())
+	}
+	for len(c.timers) > 0 && c.timers[0].due <= c.slot {
+		c.wake(c.timers[0].item)
+	}
+}
+
+// lastReport is the slot of the report that the next one builds on.
+func (c *Chain) lastReport() wire.Slot {
+	if n := len(c.unconfirmed); n > 0 {
+		return c.unconfirmed[n-1].Slot
+	}
+	return c.confirmed
+}
+
+// report makes the slot's report, if one is due. The digest must be up to date, and is so again afterwards.
+func (c *Chain) report() *wire.Report {
+	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
+	if len(c.verdicts) == 0 && !heartbeat {
+		return nil
+	}
+	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts)}
+	copy(r.Fingerprint[:], c.digest[:])
+	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
+	c.updateDigest()
+	return r
+}

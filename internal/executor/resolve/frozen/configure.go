@@ -1,0 +1,31 @@
+package frozen
+
+import (
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/executor/resolve"
+)
+
+// Configure sets what is in force from the next Step on. Chain, Params and Limits must stay as they were.
+//
+// Holds, effects and groups that exist stay. Whatever runs from now on, for the first time or again, runs under cfg.
+func (c *Chain) Configure(cfg resolve.Config) {
+	if cfg.App != c.cfg.App {
+		for _, it := range c.items {
+			it.call = nil // a restored replica would decode it with the new version
+		}
+	}
+	c.cfg = cfg
+}
+
+// application returns the chain's application in a setting's version and under its rules, or nil.
+func (c *Chain) application(in setting) app.Machine {
+	if c.cfg.App.Version() == in.version {
+		return c.cfg.App.MachineUnder(in.rules)
+	}
+	for _, a := range c.cfg.Versions {
+		if a.Version() == in.version && a.Name() == c.cfg.App.Name() {
+			return a.MachineUnder(in.rules)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,265 @@
+package frozen
+
+import (
+	"math/bits"
+	"slices"
+
+	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// stage is where an item stands.
+type stage uint8
+
+const (
+	ready    stage = iota // to be tried in this slot; no item is left so between slots
+	parked                // a deciding leg without the others' verdicts, or without the time
+	behind                // it depends on an earlier call of its sender that has yet to run
+	blocked               // it waits for the holders of a key
+	yielding              // it would hold a key that an older call waits for
+	deferred              // the slot or its report was full, or the state is being migrated
+	voted                 // a leg that has run and holds its keys, or has said no
+	stacked               // a deciding leg that said yes, or a transaction that depends on the stack
+	done
+)
+
+// item is one chain's part of one submission.
+type item struct {
+	// What the log said.
+	position uint64 // counts the chain's entries; bundles have the same order on all their chains
+	id       wire.ID
+	place    wire.Place
+	gateway  uint8
+	signer   app.Account
+	method   string
+	args     []byte
+	chains   []wire.ChainID // nil for a transaction
+	decider  wire.ChainID
+	messages []wire.LegMessage
+	amounts  *amounts    // nil unless the bundle has open amounts; it gathers their values too
+	refusal  wire.Reason // of a leg that met a limit on arrival, and only has to say so
+
+	// How far it has come.
+	stage     stage
+	votes     legSet    // those whose yes is in the log
+	inLine    bool      // it is among its sender's waiting calls
+	key       string    // if blocked or yielding
+	rival     bool      // it waits to have key to itself, and counts toward LegsPerKey
+	due       wire.Slot // when it is tried again in any case, or 0
+	waited    wire.Slot // in waits that have a limit, before since
+	since     wire.Slot // when such a wait began, or 0
+	stackedAt uint64    // its order among the stacked
+	ran       setting   // in which it took its holds
+	shared    bool      // it is in a group, or uses an unknown amount, so its effect only lists its holds
+	effect    effect    // one that is not voted or stacked has a reason only if it has yet to report that no
+	forecast  []touch   // of a leg that has stood aside, by key, without values or cells
+	passed    []use     // of later calls, ascending
+	standing
+	marks
+
+	// Nothing below is part of the chain's state.
+	call        app.Runnable
+	announcedIn wire.Slot // only to tell whether that was in this slot
+	turn        turn      // while it is ready
+	room        room
+	kept        bool // it has outlived its first try, and is in Chain.items
+	listed      bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
+	narrowed    bool // its forecast is within its present claims, so to narrow it again would change nothing
+	dirty       bool
+	size        int      // its part of Chain.backlogBytes
+	large       int      // and of Chain.largeBytes
+	logHash     sig.Hash // of what the log said, once it is needed
+}
+
+// marks is what version 3 of the rules adds to an item. It is zero under the earlier ones.
+type marks struct {
+	spent        uint64 // the fuel of its own runs
+	output       uint64 // as outputOf counts it; in a group, the most of any order
+	late         legSet // those whose yes left the deciding leg no turn
+	postponed    bool   // its last run was too large for what was left of a slot
+	overtaken    bool   // it holds keys, and a later call of its sender has taken effect
+	passedInLine bool   // a later call of its sender has gone ahead on the strength of its claims
+	squeezed     bool   // another call may have used the room in a counter that later calls of its sender left for it
+	claimedIn    uint64 // the version of the application that made its last claims, plus one
+	forecasting  certainty
+}
+
+func (it *item) isLeg() bool { return it.chains != nil }
+
+func (it *item) refused() bool { return it.refusal.Cause != wire.Committed }
+
+func (it *item) missingVotes() int { return len(it.chains) - bits.OnesCount8(uint8(it.votes)) }
+
+// legSet has a bit for each of an item's chains.
+type legSet uint8
+
+func (s legSet) first() int { return bits.TrailingZeros8(uint8(s)) }
+
+// awaited is the legs that keep a bundle open. The deciding one is among them only once it has its turn.
+func (it *item) awaited() legSet {
+	missing := legSet(1<<len(it.chains)-1) &^ it.votes
+	if decider := slices.Index(it.chains, it.decider); decider >= 0 && missing != 1<<decider {
+		missing &^= 1 << decider
+	}
+	return missing
+}
+
+// culprit is the chain that a bundle's timeout is due to.
+func (it *item) culprit() wire.ChainID {
+	awaited := it.chains[it.awaited().first()]
+	if awaited == it.decider && it.late != 0 {
+		return it.chains[it.late.first()]
+	}
+	return awaited
+}
+
+// setEffect keeps an effect whose touches are borrowed.
+func (it *item) setEffect(e effect) {
+	e.touches = append(it.effect.touches[:0], e.touches...)
+	it.effect = e
+}
+
+// detach copies what the item shares with its section, which has memos and others' entries too.
+func (it *item) detach() {
+	own := append(it.room.bytes[:0], it.args...)
+	it.args = slices.Clip(own)
+	it.messages = append(it.room.messages[:0], it.messages...)
+	for i := range it.messages {
+		m, start := &it.messages[i], len(own)
+		own = append(own, m.Data...)
+		m.Data = slices.Clip(own[start:])
+	}
+	it.room = room{own, it.messages}
+}
+
+// room is memory that an item passes on to the next.
+type room struct {
+	bytes    []byte
+	messages []wire.LegMessage
+}
+
+func (c *Chain) newItem() *item {
+	last := len(c.spare) - 1
+	if last < 0 {
+		return new(item)
+	}
+	it := c.spare[last]
+	c.spare = c.spare[:last]
+	return it
+}
+
+// recycle keeps a finished item for reuse, unless it is a large one.
+func (c *Chain) recycle(it *item) {
+	const maxBytes, maxTouches = 1024, 16
+	if touches := it.effect.touches; len(c.spare) < maxSpare && cap(it.room.bytes) <= maxBytes &&
+		cap(touches) <= maxTouches {
+		clear(touches)
+		*it = item{room: it.room, effect: effect{touches: touches[:0]}}
+		c.spare = append(c.spare, it)
+	}
+}
+
+func (it *item) measure() int {
+	size := it.inputBytes() + len(it.effect.result)
+	for _, event := range it.effect.events {
+		size += len(event.Data)
+	}
+	const perTouch = 80
+	for i := range it.effect.touches {
+		size += perTouch + len(it.effect.touches[i].key) + len(it.effect.touches[i].value)
+	}
+	return size
+}
+
+// line is a set of items in order of position, or of due slot or turn and then position. Items mostly join
+// at the back and leave near the front, where both are cheap.
+type line []lineEntry
+
+type lineEntry struct {
+	due      wire.Slot
+	position uint64
+	item     *item
+}
+
+func (e *lineEntry) before(due wire.Slot, position uint64) bool {
+	return e.due < due || (e.due == due && e.position < position)
+}
+
+func (l line) find(due wire.Slot, it *item) (int, bool) {
+	low, high := 0, len(l)
+	if high == 0 || l[high-1].before(due, it.position) {
+		return high, false
+	}
+	if l[0].item == it {
+		return 0, l[0].due == due
+	}
+	for low < high {
+		if middle := (low + high) / 2; l[middle].before(due, it.position) {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, l[low].item == it && l[low].due == due
+}
+
+func (l *line) add(it *item)    { l.addAt(0, it) }
+func (l *line) remove(it *item) { l.removeAt(0, it) }
+
+func (l *line) addAt(due wire.Slot, it *item) {
+	at, _ := l.find(due, it)
+	*l = slices.Insert(*l, at, lineEntry{due, it.position, it})
+}
+
+// shortLine is how many entries are moved up rather than giving away the room before them.
+const shortLine = 32
+
+func (l *line) removeAt(due wire.Slot, it *item) {
+	at, found := l.find(due, it)
+	switch entries := *l; {
+	case !found:
+	case len(entries)-at <= max(at, shortLine):
+		*l = slices.Delete(entries, at, at+1)
+	default:
+		copy(entries[1:], entries[:at])
+		entries[0] = lineEntry{}
+		*l = entries[1:]
+	}
+}
+
+// before returns the entries that are older than an item.
+func (l line) before(it *item) line {
+	at, _ := l.find(0, it)
+	return l[:at]
+}
+
+// after returns the entries that are younger than an item.
+func (l line) after(it *item) line {
+	at, found := l.find(0, it)
+	if found {
+		at++
+	}
+	return l[at:]
+}
+
+func (l line) hasOlder(it *item) bool   { return len(l) > 0 && l[0].position < it.position }
+func (l line) hasYounger(it *item) bool { return len(l) > 0 && l[len(l)-1].position > it.position }
+
+// lines has a line for each K that has any item.
+type lines[K comparable] map[K]line
+
+func (m lines[K]) add(key K, it *item) {
+	l := m[key]
+	l.add(it)
+	m[key] = l
+}
+
+func (m lines[K]) remove(key K, it *item) {
+	l := m[key]
+	if l.remove(it); len(l) == 0 {
+		delete(m, key)
+	} else {
+		m[key] = l
+	}
+}

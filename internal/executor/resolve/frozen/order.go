@@ -1,0 +1,120 @@
+package frozen
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// A call may overtake an earlier one of its sender only if neither depends on the other. How that is kept goes by where
+// the earlier call stands:
+//
+//	it waits                                its claims hold the later call back (sender.go)
+//	it stands aside                         its forecast does (park.go)
+//	it holds keys                           the later call may neither pass its holds nor share a contested key with it
+//	it is stacked                           the later call is stacked on it
+//	it has said no                          it never runs again
+//
+// The one exception is a transaction on a contended chain, which may overtake a leg that stands aside (heedsLegs).
+
+// keepsLegsInOrder reports whether all that holds for legs. Before version 3, a deciding leg left its sender's line
+// until its turn, a group took no account of signers, and a leg that had said no could run again.
+func (c *Chain) keepsLegsInOrder() bool { return c.cfg.App.Rules().Since3() }
+
+// heedsLegs is false for a transaction on a contended chain, which neither waits for a leg's forecast nor counts against a leg
+// that strays. A busy sender's orders would otherwise wait several rounds for each of its bundles, and a silent counterpart
+// would stop them all. It gives no way past an earlier transaction, which must find room after those legs too.
+func (c *Chain) heedsLegs(it *item) bool {
+	return c.keepsLegsInOrder() && (it.isLeg() || !c.cfg.Contended)
+}
+
+var reportMissed = wire.Reason{
+	Cause: wire.Conflict, Detail: "its verdict missed the log, and running it again could undo later calls of its sender",
+}
+
+var upgradedSincePassed = wire.Reason{
+	Cause: wire.Conflict, Detail: "the application changed after a later call of its sender had gone ahead",
+}
+
+// sharesSigner reports whether a key has a holder, other than the item, with the item's signer.
+func (k *cell) sharesSigner(it *item) bool {
+	return slices.ContainsFunc(k.holders, func(e lineEntry) bool { return e.item != it && e.item.signer == it.signer })
+}
+
+// mixesOrder reports whether two legs of one signer use a contested key. A group commits in the order of its verdicts,
+// so the later of them could go first.
+func (t *trial) mixesOrder() bool {
+	for i, m := range t.legs {
+		for _, other := range t.legs[:i] {
+			if m.signer == other.signer && slices.ContainsFunc(t.contested, func(k *cell) bool {
+				return m.uses(k) && other.uses(k)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayStray reports whether a holder could use other keys if it ran again.
+func (it *item) mayStray() bool { return it.ran.readTime || !countsOnly(it.effect.touches) }
+
+func countsOnly(touches []touch) bool {
+	return !slices.ContainsFunc(touches, func(t touch) bool { return t.mode != Count })
+}
+
+// overtake notes that a call takes effect ahead of its sender's earlier legs. Their holds and forecasts
+// show that it does not depend on them, but only for as long as they keep to those keys.
+func (c *Chain) overtake(it *item, e *effect) {
+	c.passHolders(it, e)
+	c.passForecasts(it, e)
+}
+
+// passHolders marks them as overtaken. A call that only counts is common, so it merely has the latest of them watched.
+func (c *Chain) passHolders(it *item, e *effect) {
+	if len(c.straying) == 0 || !c.keepsLegsInOrder() {
+		return
+	}
+	watched := 0
+	if countsOnly(e.touches) {
+		if !c.heedsLegs(it) {
+			return
+		}
+		holders := c.straying[it.signer].before(it)
+		watched = min(len(holders), maxOvertaken)
+		for _, holder := range holders[len(holders)-watched:] {
+			c.watchStrays(holder.item)
+		}
+	}
+	for len(c.straying[it.signer].before(it)) > watched {
+		earlier := c.straying[it.signer][0].item
+		c.straying.remove(it.signer, earlier)
+		earlier.overtaken = true
+		c.markDirty(earlier)
+	}
+}
+
+// strays reports whether a use by an overtaken leg goes beyond its holds.
+func (m *member) strays(use *touch) bool {
+	if !m.overtaken {
+		return false
+	}
+	at, held := m.index[use.cell]
+	return !held || (m.touches[at].mode != use.mode && m.touches[at].mode != Exclusive)
+}
+
+// verdictAgain is the no that a leg whose verdict missed the log has to give, or zero if it may run again.
+func (c *Chain) verdictAgain(it *item, stackLost bool) wire.Reason {
+	switch said := it.effect.reason; {
+	case !c.keepsLegsInOrder():
+		return wire.Reason{}
+	case it.overtaken, said.Cause == wire.Committed && it.ran.version != c.cfg.App.Version(): // it could use other keys
+		return reportMissed
+	case said.Cause == wire.Committed || said.Cause.Retryable():
+		return said
+	case stackLost, len(said.Detail) > maxDetailBytes: // it may rest on what is undone, or no report can carry it
+		return reportMissed
+	default:
+		return said
+	}
+}

@@ -1,0 +1,160 @@
+package frozen
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborline.example/harborline/internal/executor/resolve"
+)
+
+// fuelPerStep is what a trial is charged, besides its runs, for following a step that it knows.
+const fuelPerStep = 32
+
+// orders follows a trial's legs through every order in which they could commit, without making n! runs.
+//
+// A leg can learn what went before it only from the contested keys: those that several of the legs use, unless all
+// read them or all count on them. Any other key is as it was, or is a counter, which can only fail the leg, and for
+// which fits makes room. So each leg runs once for each scene, a set of values of the contested keys, that it can
+// meet. Trades on one book mostly leave a scene that depends only on how many lots were bought and sold.
+type orders struct {
+	contested []*cell
+	stale     bool // a key has become contested since the scenes were made
+	first     *scene
+	byValues  map[string]*scene
+	values    [][]byte
+	valueIDs  map[string]uint32
+}
+
+type scene struct {
+	values string   // an id of four bytes for each contested key
+	next   []*scene // by leg, if it has run here
+}
+
+// visit is a scene, and a bit for each leg that has committed on the way there.
+type visit struct {
+	scene  *scene
+	placed uint64
+}
+
+// passes reports whether each leg succeeds in every order. If not, it may have set other.
+func (t *trial) passes() bool {
+	for {
+		if t.stale {
+			t.restart()
+		}
+		if passed := t.explore(visit{scene: t.first}, map[visit]struct{}{}); passed || !t.stale || t.other != nil {
+			return passed
+		}
+	}
+}
+
+// restart forgets the scenes, which do not tell all the contested keys apart.
+func (t *trial) restart() {
+	t.orders = orders{contested: t.contested, byValues: map[string]*scene{}, valueIDs: map[string]uint32{}}
+	var values []byte
+	for _, k := range t.contested {
+		values = binary.BigEndian.AppendUint32(values, t.valueID(t.tentative(k)))
+	}
+	t.first, t.stale = t.sceneOf(values), false
+}
+
+func (t *trial) explore(at visit, seen map[visit]struct{}) bool {
+	for i := range t.legs {
+		if at.placed&(1<<i) != 0 {
+			continue
+		}
+		next := visit{t.step(at.scene, i), at.placed | 1<<i}
+		if next.scene == nil {
+			return false
+		}
+		if _, ok := seen[next]; !ok {
+			if seen[next] = struct{}{}; !t.explore(next, seen) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// step returns the scene that a leg leaves, or nil if the trial cannot go on.
+func (t *trial) step(from *scene, leg int) *scene {
+	if t.trialFuel += fuelPerStep; t.reached(resolve.TrialFuel, t.trialFuel) {
+		return nil
+	}
+	for len(from.next) <= leg {
+		from.next = append(from.next, nil)
+	}
+	if from.next[leg] == nil {
+		from.next[leg] = t.attempt(from, t.legs[leg])
+	}
+	return from.next[leg]
+}
+
+func (t *trial) attempt(from *scene, m *member) *scene {
+	values := []byte(from.values)
+	valueAt := func(i int) []byte { return t.values[binary.BigEndian.Uint32(values[4*i:])] }
+	for i, k := range t.contested {
+		k.supposed, k.value = true, valueAt(i)
+	}
+	result := t.invoke(m.item, m.setting, call{sees: supposedState})
+	// A leg that writes much, or too much, waits for a run of its own.
+	outsize := m.item == t.newcomer && t.growth.inForce() && (t.call.weight > lightWeight || t.overfills(&t.call))
+	for _, k := range t.contested {
+		k.supposed, k.value = false, nil
+	}
+	fuel := t.call.fuel
+	if !t.metersRuns() {
+		fuel = fuelPerRun + int(result.Fuel)
+	}
+	if t.trialFuel += fuel + fuelPerStep*len(t.contested); result.Err != nil || outsize {
+		return nil
+	}
+	m.most = max(m.most, t.outputOf(&effect{result: result.Value, events: result.Events, touches: t.call.touches}, voted))
+	if t.call.asideBefore(false) != nil || t.call.meetsLaterCall(false) {
+		return nil
+	}
+	if len(result.Values) > 0 || result.Partial { // another order could give other values, or other scenes
+		return nil
+	}
+	if m.setting.note(&t.call); m.setting.outdated(t.setting()) { // it may read the time in some scenes only
+		return nil
+	}
+	for i := range t.call.touches {
+		use := &t.call.touches[i]
+		if k := use.cell; k.excludes(use.mode) && slices.ContainsFunc(k.holders, t.isStranger) {
+			t.other = k
+			return nil
+		}
+		if m.strays(use) {
+			return nil
+		}
+		t.widen(m, use)
+	}
+	if t.stale {
+		return nil
+	}
+	for i, k := range t.contested {
+		if k.run == t.counts.Runs && t.call.touches[k.at].changes() {
+			binary.BigEndian.PutUint32(values[4*i:], t.valueID(t.call.touches[k.at].apply(valueAt(i))))
+		}
+	}
+	return t.sceneOf(values)
+}
+
+func (t *trial) valueID(value []byte) uint32 {
+	id, ok := t.valueIDs[string(value)]
+	if t.trialFuel += len(value); !ok {
+		id = uint32(len(t.values))
+		t.valueIDs[string(value)], t.values = id, append(t.values, value)
+	}
+	return id
+}
+
+func (t *trial) sceneOf(values []byte) *scene {
+	s := t.byValues[string(values)]
+	if s == nil {
+		s = &scene{values: string(values)}
+		t.byValues[s.values] = s
+	}
+	return s
+}

@@ -1,9 +1,0 @@
-package ledger
-
-import (
-	"testing"
-
-	"harborline.example/harborline/internal/codec/codectest"
-)
-
-func FuzzState(f *testing.F) { codectest.FuzzValues(f, new(State)) }

@@ -1,0 +1,106 @@
+package pack
+
+import (
+	"fmt"
+
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// ChunkBytes is what one proof covers, and so the least that a read or an audit fetches.
+const ChunkBytes = wire.PackChunkBytes
+
+const treeVersion = 1
+
+// Address names a chunk. It lies Row * ChunkBytes into its stripe.
+type Address struct {
+	Stripe uint8
+	Row    int
+}
+
+// Chunk is a holder's answer to a read, an audit or a repair.
+type Chunk = wire.Chunk
+
+func rowBytes(coding wire.Coding) uint64 { return uint64(coding.Needed) * ChunkBytes }
+
+func divideUp(a, b uint64) uint64 { return (a + b - 1) / b }
+
+// Rows is the number of chunks in each stripe. Like the other measures, it takes a pack that has passed its Check.
+func Rows(p *wire.Pack) int { return int(divideUp(p.Bytes, rowBytes(p.Coding))) }
+
+// StripeBytes is the length of each stripe, without its Tree.
+func StripeBytes(p *wire.Pack) uint64 { return divideUp(p.Bytes, uint64(p.Coding.Needed)) }
+
+// ChunkLength is the length of each chunk in one of the pack's rows.
+func ChunkLength(p *wire.Pack, row int) int {
+	return int(min(StripeBytes(p)-uint64(row)*ChunkBytes, ChunkBytes))
+}
+
+// locate returns the chunk that has a byte of the body, and the byte's offset there.
+func locate(p *wire.Pack, offset uint64) (Address, int) {
+	row, inRow := int(offset/rowBytes(p.Coding)), int(offset%rowBytes(p.Coding))
+	length := ChunkLength(p, row)
+	return Address{uint8(inRow / length), row}, inRow % length
+}
+
+func checkAddress(p *wire.Pack, at Address) error {
+	if at.Stripe >= p.Coding.Shards || at.Row < 0 || at.Row >= Rows(p) {
+		return fmt.Errorf("row %d of stripe %d is %w", at.Row, at.Stripe, ErrNotInPack)
+	}
+	return nil
+}
+
+func leaf(chunk []byte) sig.Hash { return sig.DigestBytes("harborline/chunk/1", chunk) }
+
+// CheckChunk is the one check of reads, audits and repairs, and of a node that takes or adopts a stripe.
+func CheckChunk(p *wire.Pack, at Address, c Chunk) error {
+	if err := p.Check(); err != nil {
+		return err
+	} else if err := checkAddress(p, at); err != nil {
+		return err
+	}
+	if len(c.Data) == ChunkLength(p, at.Row) {
+		root, ok := merkle.Climb(leaf(c.Data), at.Row, Rows(p), c.InStripe)
+		if ok && merkle.Verify(p.Root, root, int(at.Stripe), int(p.Coding.Shards), c.InPack) {
+			return nil
+		}
+	}
+	return fmt.Errorf("row %d of stripe %d: %w", at.Row, at.Stripe, ErrFalseChunk)
+}
+
+// Tree is what a holder keeps beside its stripe, so that it can prove a chunk without reading the others.
+type Tree struct {
+	Leaves []sig.Hash // by row
+	InPack []sig.Hash
+}
+
+// Add takes the next true chunk of a stripe.
+func (t *Tree) Add(c Chunk) { t.Leaves, t.InPack = append(t.Leaves, leaf(c.Data)), c.InPack }
+
+// Of reports whether it is the tree of one of a pack's stripes.
+func (t *Tree) Of(p *wire.Pack, stripe uint8) bool {
+	return len(t.Leaves) == Rows(p) && merkle.Verify(p.Root, merkle.New(t.Leaves).Root(), int(stripe), int(p.Coding.Shards), t.InPack)
+}
+
+// Prover adds the proofs to one stripe's chunks.
+type Prover struct {
+	stripe merkle.Tree
+	inPack []sig.Hash
+}
+
+// Prover trusts the tree, since a damaged one only makes chunks fail CheckChunk.
+func (t *Tree) Prover() Prover { return Prover{merkle.New(t.Leaves), t.InPack} }
+
+// Chunk returns a row's data with its proofs.
+func (p Prover) Chunk(row int, data []byte) Chunk {
+	return Chunk{Data: data, InStripe: p.stripe.Proof(row), InPack: p.inPack}
+}
+
+// Code implements codec.Value.
+func (t *Tree) Code(c *codec.Coder) {
+	c.Version(treeVersion)
+	codec.List(c, &t.Leaves, wire.MaxPackBytes/ChunkBytes)
+	wire.CodeProof(c, &t.InPack)
+}

@@ -1,0 +1,56 @@
+package pack
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// A frame is stored as Zstandard (RFC 8878) if that is shorter, and otherwise as it is. So its two lengths tell which it is, and
+// no builder can make a frame longer than its records.
+
+const (
+	// frameBytes of records end a frame. Only builders use it, so it may change without a new format.
+	frameBytes = 256 << 10
+	// maxPlainBytes bounds a frame's records. Each of them was once a message between nodes.
+	maxPlainBytes = frameBytes + wire.MaxFrameBytes
+)
+
+// compressor appends the compressed form of plain to a buffer.
+type compressor func(plain, buffer []byte) []byte
+
+// newCompressor leaves out the checksum, since the pack's root covers every byte.
+func newCompressor() (compressor, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(2*frameBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+	if err != nil {
+		return nil, err
+	}
+	return encoder.EncodeAll, nil
+}
+
+// decoder starts no goroutine, since it is given no stream. It writes no more than its buffer has room for.
+var decoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxPlainBytes))
+})
+
+// expand returns the records of a frame that an Index has listed.
+func expand(f Frame, stored []byte) ([]byte, error) {
+	if f.Stored == f.Plain {
+		return stored, nil
+	}
+	d, err := decoder()
+	if err != nil {
+		return nil, err
+	}
+	plain, err := d.DecodeAll(stored, make([]byte, 0, f.Plain))
+	if err != nil {
+		return nil, fmt.Errorf("%w: a frame of stream %d: %w", ErrUnsound, f.Chain, err)
+	} else if len(plain) != int(f.Plain) {
+		return nil, fmt.Errorf("%w: a frame of stream %d has %d bytes, not %d", ErrUnsound, f.Chain, len(plain), f.Plain)
+	}
+	return plain, nil
+}

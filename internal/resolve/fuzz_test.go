@@ -1,9 +1,0 @@
-package resolve
-
-import (
-	"testing"
-
-	"harborline.example/harborline/internal/codec/codectest"
-)
-
-func FuzzSnapshot(f *testing.F) { codectest.FuzzValues(f, new(snapshot), new(IDChunk)) }

@@ -1,0 +1,32 @@
+package consensus
+
+import (
+	"time"
+
+	"harborline.example/harborline/internal/protocol/ledger"
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// openBundles is a ledger.Bundles that remembers its last Gap. Every turn asks for that, and it takes a walk over a deadline's slots.
+type openBundles struct {
+	all   ledger.Bundles
+	after *ledger.State // nil once all has changed
+	gap   time.Duration
+}
+
+func (b *openBundles) Observe(parent *ledger.State, block *wire.Block) (ended, last []wire.ChainID) {
+	b.after = nil
+	return b.all.Observe(parent, block)
+}
+
+func (b *openBundles) Expect(s *ledger.State, voting []wire.ChainID) {
+	b.after = nil
+	b.all.Expect(s, voting)
+}
+
+func (b *openBundles) Gap(s *ledger.State) time.Duration {
+	if b.after != s {
+		b.after, b.gap = s, b.all.Gap(s)
+	}
+	return b.gap
+}

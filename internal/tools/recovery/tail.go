@@ -1,0 +1,61 @@
+package recovery
+
+import (
+	"slices"
+
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+// stuckInTail lists the chains that need a lost batch in the blocks past the last final one. No storage node or executor is
+// given those, so none misses it. The lost log may have dropped such a block, and storage has then deleted its batches.
+func (s *Survey) stuckInTail(nodes Nodes, saved *savedStates) (stuck []Stuck) {
+	if s.End == nil || s.Runs || s.begunAfter(s.End) != nil { // an era has made them final
+		return nil
+	}
+	for i := range s.End.Tail {
+		for _, b := range s.lostBatches(nodes, &s.End.Tail[i]) {
+			for _, section := range b.Sections {
+				if s.End.Network.HasChain(section.Chain) && saved.ofQuorum(s.End, section.Chain) < s.End.Tail[i].Slot {
+					stuck = append(stuck, Stuck{section.Chain, s.FinalSlot()})
+				}
+			}
+		}
+	}
+	return stuck
+}
+
+// lostBatches counts a storage node that does not answer as having its shards.
+func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire.BatchHeader) {
+	batches, ask := s.batchesOf(nodes, block), &wire.AskUnheld{Slot: block.Slot}
+	if len(batches) == 0 {
+		return nil
+	}
+	for i := range batches {
+		ask.Roots = append(ask.Roots, batches[i].Header.Root())
+	}
+	asked := s.running(wire.RoleStorage)
+	answers := nodes.Ask(asked, ask)
+	for i, root := range ask.Roots {
+		var lacking, others wire.MemberSet // a seat's earlier holder may answer too
+		for j, answer := range answers {
+			if unheld, ok := answer.(*wire.Unheld); ok && slices.Contains(unheld.Roots, root) {
+				lacking.Add(asked[j].ID.Index)
+			} else {
+				others.Add(asked[j].ID.Index)
+			}
+		}
+		if s.isLost(batches[i].Header.Coding, func(seat uint8) bool { return lacking.Has(seat) && !others.Has(seat) }) {
+			lost = append(lost, &batches[i].Header)
+		}
+	}
+	return lost
+}
+
+func (s *Survey) batchesOf(nodes Nodes, block *wire.BlockHeader) []wire.CertifiedBatch {
+	for _, answer := range nodes.Ask(s.running(wire.RoleSequencer), &wire.AskBody{Block: block.Hash()}) {
+		if body, ok := answer.(*wire.Body); ok && body.Digest() == block.Body {
+			return body.Batches
+		}
+	}
+	return nil
+}
