@@ -52,8 +52,8 @@ var layers = [][]string{
 	},
 }
 
-// cores are the packages that a seeded simulation runs.
-var cores = slices.Concat(layers[3], layers[5])
+// coreLayers have the packages that a seeded simulation runs.
+var coreLayers = []int{3, 5}
 
 func within(dir string, roots []string) (longest int) {
 	for _, root := range roots {
@@ -132,7 +132,7 @@ func TestTheDocsListTheLayers(t *testing.T) {
 func TestCoresHaveNoClockSocketOrGoroutine(t *testing.T) {
 	clock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
 	eachSource(t, func(path, dir string, file *ast.File) {
-		if within(dir, cores) == 0 {
+		if dir == ".." || !slices.Contains(coreLayers, layerOf(t, dir)) { // the root only embeds the source
 			return
 		}
 		for _, banned := range []string{"net", "net/http", "crypto/rand"} {

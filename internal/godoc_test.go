@@ -37,8 +37,9 @@ type internalType struct {
 
 func internalTypes(t *testing.T) map[string]internalType {
 	all := map[string]internalType{}
-	for _, pkg := range []string{"sig", "wire", "resolve"} {
-		paths, err := filepath.Glob(pkg + "/*.go")
+	for _, dir := range []string{"base/sig", "protocol/wire", "executor/resolve"} {
+		pkg := filepath.Base(dir)
+		paths, err := filepath.Glob(dir + "/*.go")
 		require.NoError(t, err)
 		files := token.NewFileSet()
 		var parsed []*ast.File
