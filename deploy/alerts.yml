@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each has a section in docs/runbooks.md. They expect the job of prometheus.yml, and one
+# Prometheus alert rules. Each has a section in docs/operate/runbooks.md. They expect the job of prometheus.yml, and one
 # network in it.
 groups:
   - name: harborline
@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbooks.md#nodedown
+          runbook: docs/operate/runbooks.md#nodedown
 
       - alert: QuorumLost
         expr: >
@@ -20,7 +20,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Too few {{ $labels.role }} nodes answer{{ with $labels.chain }} for {{ . }}{{ end }}{{ with $labels.group }} in group {{ . }}{{ end }}."
-          runbook: docs/runbooks.md#quorumlost
+          runbook: docs/operate/runbooks.md#quorumlost
 
       - alert: NodeNotReady
         expr: harborline_ready == 0
@@ -28,7 +28,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not been doing its job for 10 minutes."
-          runbook: docs/runbooks.md#nodenotready
+          runbook: docs/operate/runbooks.md#nodenotready
 
       - alert: BackfillStands
         expr: harborline_sequencer_gap_slots > 0 and changes(harborline_sequencer_gap_slots[5m]) == 0
@@ -36,14 +36,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks old slots, and is getting none of them back."
-          runbook: docs/runbooks.md#backfillstands
+          runbook: docs/operate/runbooks.md#backfillstands
 
       - alert: NodeRestarting
         expr: changes(process_start_time_seconds{job="harborline"}[15m]) > 2
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps restarting."
-          runbook: docs/runbooks.md#noderestarting
+          runbook: docs/operate/runbooks.md#noderestarting
 
       # A scrape every 15 s can be 1,000 slots older than another.
       - alert: NodeBehind
@@ -54,7 +54,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanize }} slots behind."
-          runbook: docs/runbooks.md#nodebehind
+          runbook: docs/operate/runbooks.md#nodebehind
 
       - alert: OrderingStalled
         expr: max(harborline_sequencer_slot) <= max(harborline_sequencer_slot offset 1m) or absent(harborline_sequencer_slot)
@@ -62,7 +62,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No slot has become final for over a minute.
-          runbook: docs/runbooks.md#orderingstalled
+          runbook: docs/operate/runbooks.md#orderingstalled
 
       - alert: WrongClock
         expr: harborline_sequencer_clock_jump_seconds != 0 or harborline_sequencer_clock_lead_seconds < -3 or (harborline_sequencer_clock_lead_seconds > 3 and harborline_ready == 1)
@@ -70,7 +70,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanize }} s off."
-          runbook: docs/runbooks.md#wrongclock
+          runbook: docs/operate/runbooks.md#wrongclock
 
       - alert: LeadersMissed
         expr: >
@@ -80,7 +80,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the leaders' turns give no slot."
-          runbook: docs/runbooks.md#leadersmissed
+          runbook: docs/operate/runbooks.md#leadersmissed
 
       # Every gateway sees a chain's lag, but only those that get its traffic shed any.
       - alert: ChainLagging
@@ -89,7 +89,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }} cannot keep up, and its submissions are being refused."
-          runbook: docs/runbooks.md#chainlagging
+          runbook: docs/operate/runbooks.md#chainlagging
 
       # It takes a majority of the executors, since one may be replaying an old migration.
       - alert: ChainMigrating
@@ -98,7 +98,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }} is migrating its state, and serves no calls."
-          runbook: docs/runbooks.md#chainmigrating
+          runbook: docs/operate/runbooks.md#chainmigrating
 
       # Here and in DataDamaged, increase() misses what a node counts before its first scrape. So all that a node has counted
       # in its first hour raises the alert too.
@@ -110,7 +110,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A peer of {{ $labels.instance }} has signed another state root."
-          runbook: docs/runbooks.md#rootsdiverged
+          runbook: docs/operate/runbooks.md#rootsdiverged
 
       # Each storage node may know less than there is, so the best figure of each group counts.
       - alert: RedundancyReduced
@@ -119,7 +119,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} storage nodes{{ with $labels.group }} of group {{ . }}{{ end }} are not known to hold every batch."
-          runbook: docs/runbooks.md#redundancyreduced
+          runbook: docs/operate/runbooks.md#redundancyreduced
 
       - alert: RedundancyCritical
         expr: max by (group) (harborline_storage_least_redundancy) and min by (group) (harborline_storage_redundancy_critical) == 1
@@ -127,7 +127,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Only {{ $value }} storage nodes{{ with $labels.group }} of group {{ . }}{{ end }} are known to hold every batch."
-          runbook: docs/runbooks.md#redundancycritical
+          runbook: docs/operate/runbooks.md#redundancycritical
 
       - alert: DataDamaged
         expr: >
@@ -150,21 +150,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found stored data damaged."
-          runbook: docs/runbooks.md#datadamaged
+          runbook: docs/operate/runbooks.md#datadamaged
 
       - alert: OwnerAppointed
         expr: harborline_executor_owner_appointed == 1
         labels: {severity: critical}
         annotations:
           summary: "The admins have appointed another owner for the chain of {{ $labels.instance }}."
-          runbook: docs/runbooks.md#ownerappointed
+          runbook: docs/operate/runbooks.md#ownerappointed
 
       - alert: ErrandsLapse
         expr: increase(harborline_executor_lapsed_errands_total[30m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Errands of the chain of {{ $labels.instance }} have lapsed."
-          runbook: docs/runbooks.md#errandslapse
+          runbook: docs/operate/runbooks.md#errandslapse
 
       - alert: StateNearLimit
         expr: harborline_executor_state_bytes >= 0.8 * (harborline_executor_state_limit_bytes > 0)
@@ -172,7 +172,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The chain of {{ $labels.instance }} holds over four fifths of its limit on state."
-          runbook: docs/runbooks.md#statenearlimit
+          runbook: docs/operate/runbooks.md#statenearlimit
 
       - alert: StateLimitOverMemory
         expr: harborline_executor_needed_memory_bytes > (harborline_executor_memory_bytes > 0)
@@ -180,7 +180,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} would run out of memory before its chain's state reached its limit."
-          runbook: docs/runbooks.md#statelimitovermemory
+          runbook: docs/operate/runbooks.md#statelimitovermemory
 
       - alert: DiskFillingUp
         expr: >
@@ -190,14 +190,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nine tenths full, or will be full within a day."
-          runbook: docs/runbooks.md#diskfillingup
+          runbook: docs/operate/runbooks.md#diskfillingup
 
       - alert: DiskFull
         expr: harborline_storage_disk_full == 1 or harborline_sequencer_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} takes no new data, since its disk is full."
-          runbook: docs/runbooks.md#diskfull
+          runbook: docs/operate/runbooks.md#diskfull
 
       - alert: ArchiveFailing
         expr: sum by (instance) (increase(harborline_archive_failures_total[5m])) > 0
@@ -205,7 +205,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use its archive."
-          runbook: docs/runbooks.md#archivefailing
+          runbook: docs/operate/runbooks.md#archivefailing
 
       - alert: ArchiveCrowded
         expr: harborline_archive_crowded == 1
@@ -213,7 +213,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} shares its archive with more nodes than may fail together."
-          runbook: docs/runbooks.md#archivecrowded
+          runbook: docs/operate/runbooks.md#archivecrowded
 
       - alert: ArchiveUnread
         expr: harborline_archive_oldest_read_age_seconds > 90 * 86400
@@ -221,7 +221,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not read some of its archive for 90 days."
-          runbook: docs/runbooks.md#archiveunread
+          runbook: docs/operate/runbooks.md#archiveunread
 
       - alert: GatewayRefusing
         expr: >
@@ -231,11 +231,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} turns away {{ $value | humanize }} requests a second that are no fault of their senders."
-          runbook: docs/runbooks.md#gatewayrefusing
+          runbook: docs/operate/runbooks.md#gatewayrefusing
 
       - alert: CertificateExpiring
         expr: harborline_api_certificate_expiry_timestamp_seconds - time() < 7 * 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: "The TLS certificate of {{ $labels.instance }} expires within a week."
-          runbook: docs/runbooks.md#certificateexpiring
+          runbook: docs/operate/runbooks.md#certificateexpiring

@@ -116,7 +116,7 @@ func TestImportsPointOneWay(t *testing.T) {
 }
 
 func TestTheDocsListTheLayers(t *testing.T) {
-	page, err := os.ReadFile("../docs/architecture.md")
+	page, err := os.ReadFile("../docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, table, _ := strings.Cut(string(page), "| layer | packages")
 	table, _, _ = strings.Cut(table, "\n\n")

@@ -39,12 +39,12 @@ func hasAnchor(t *testing.T, path, anchor string) bool {
 }
 
 func TestTheManualsLinksLeadSomewhereAndTheReadmeListsEveryPage(t *testing.T) {
-	pages, err := filepath.Glob("../docs/*.md")
+	pages, err := filepath.Glob("../docs/*/*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, pages)
 	readme := prose(t, "../README.md")
 	for _, page := range pages {
-		assert.True(t, strings.Contains(readme, "(docs/"+filepath.Base(page)+")"), "the README does not list %s", page)
+		assert.True(t, strings.Contains(readme, "("+strings.TrimPrefix(page, "../")+")"), "the README does not list %s", page)
 	}
 	for _, page := range append(pages, "../README.md", "../CHANGELOG.md") {
 		for _, link := range localLink.FindAllStringSubmatch(codeSpan.ReplaceAllString(prose(t, page), ""), -1) {

@@ -81,7 +81,7 @@ public would freeze hundreds of names. The aliases stay, and a test copies each 
 
 ## The specification
 
-A client of 137 lines was written in Python from [the page](../docs/protocol.md), by the page's author. It matched the vectors
+A client of 137 lines was written in Python from [the page](../docs/reference/protocol.md), by the page's author. It matched the vectors
 for submissions, outcomes, reads, listings, spans, the registry and section roots. On running networks, one of them upgraded
 from 0.1.0, it sent a transaction, a bundle and one with an open amount, and verified commits, an abort, reads and a page of
 history. The page lacked that the vectors have no `not_before`. It did not check a proof from the log.

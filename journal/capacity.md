@@ -98,7 +98,7 @@ second allow 218 µs, and 85,000 at 2 KB allow 282. A short queue needs perhaps 
 ## Release 0.1.0
 
 **Problem.** The goals were 10 cores at peak, 100,000 submissions of 2 KB a second, and 160,000 small ones. All three are
-missed; [the figures](../docs/performance.md) say by how much. These profiles of the whole machine show why. Each is 5 s of
+missed; [the figures](../docs/reference/performance.md) say by how much. These profiles of the whole machine show why. Each is 5 s of
 one run on 32 vCPUs of a busy host, before the leader's grace and the smaller page cache.
 
 | cores of all nodes | `peak` | `four-times-peak`, saturated at 52,000 a second | `small-and-many`, at 93,000 |

@@ -2,7 +2,7 @@
 
 This was the page on performance before [the last runs](last-runs.md). Its figures are of several commits, as its last section says.
 
-The whole network and its load run on one machine here. For many machines, see [Scaling and sizing](../docs/scaling.md).
+The whole network and its load run on one machine here. For many machines, see [Scaling and sizing](../docs/operate/scaling.md).
 No run broke a promise. Times are in milliseconds.
 
 ## At peak
@@ -29,7 +29,7 @@ Nodes store about 3.7 bytes for each byte. This is a bundle's wait by stage, in 
 
 ## Under a light load
 
-One run each, of 4 to 12 s. From about 1,000 a second on, slots have [their whole interval](../docs/architecture.md#the-pace-of-slots).
+One run each, of 4 to 12 s. From about 1,000 a second on, slots have [their whole interval](../docs/internals/architecture.md#the-pace-of-slots).
 
 | submissions a second | bundles' median | p99 | cores |
 |---|---|---|---|
@@ -47,7 +47,7 @@ Deadlines last as long in seconds with any slot. These are one run each of `peak
 | 16,000, the default | 55 | 82 | 12.8 |
 | 12,000 | 45 | 69 | 14.6 |
 
-Shorten it only if you have cores to spare. Sequencers [stretch slots](../docs/architecture.md#the-pace-of-slots) to a round
+Shorten it only if you have cores to spare. Sequencers [stretch slots](../docs/internals/architecture.md#the-pace-of-slots) to a round
 of votes, or three on busy machines, so shorter ones help only where votes are quick, and [not with slow disks](slot-pace.md#short-slots-on-separate-machines).
 `batch_slots` and `run_ahead` have [gained less for their cores](slot-pace.md#short-slots-on-one-machine).
 
@@ -184,7 +184,7 @@ One chain serves 100 pages of history a second from a bucket that answers in 30 
 
 ## Observers
 
-On a chain with 25,000 calls a second, an [observer](../docs/observers.md) answers for a slot 31 to 32 ms after it was proposed, with a p99 of 41 to 46 ms. That includes consensus, and takes 1.4 cores.
+On a chain with 25,000 calls a second, an [observer](../docs/build/observers.md) answers for a slot 31 to 32 ms after it was proposed, with a p99 of 41 to 46 ms. That includes consensus, and takes 1.4 cores.
 After a pause it catches up at 105,000 to 108,000 calls a second. A new one has caught up after 7 to 8 s. These are from `scripts/observer-speed`, run three times on 32 cores.
 
 ## A light client's start
@@ -218,7 +218,7 @@ bin/harborline-bench run workloads/peak.toml --json --read-back 200ms
 
 The machine is a virtual one with 32 AMD EPYC vCPUs and nothing else on it. Its host has other tenants, and its speed
 varies by up to 1.7 times between hours. A host that takes much CPU time away makes the network refuse part of the peak.
-Settings are the defaults, and runs start cold, at their full rate. [The benchmark](../docs/benchmark.md) says how time is counted.
+Settings are the defaults, and runs start cold, at their full rate. [The benchmark](../docs/internals/benchmark.md) says how time is counted.
 
 The first table, the light load, EVM chains, the crowd and the table with `bursts` are of version 4 of the rules, and the table under faults is of version 3. All other figures are of release 450da15 or of commits before it, whose executors
 took less processor time. [The journal](rebuild.md) has the worse runs.

@@ -15,7 +15,7 @@ The cause was one missing fact: two logs could share one name.
 ## The decision
 
 A recovery begins an era. Its record is signed by the admins, and its hash names links, votes, receipts, reports and executors' signatures.
-[The architecture](../docs/architecture.md#eras) describes the result. These were the choices. They were reasoned, and only the chosen ones were built.
+[The architecture](../docs/internals/architecture.md#eras) describes the result. These were the choices. They were reasoned, and only the chosen ones were built.
 
 | question | options | why |
 |---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** Only a person's key could start a bundle. A lending market over four chains needed a funded keeper for its liquidations, and a program could not pay out on another chain.
 
 **Decision.** A call records the bundle that it wants, and anybody may submit it. The home's yes is the proof that the errand is real, so ordering and resolution gain no rule and no signed byte.
-They only tell a run its bundle's chains and deciding leg. [The manual](../docs/errands.md) has the rules.
+They only tell a run its bundle's chains and deciding leg. [The manual](../docs/build/errands.md) has the rules.
 
 An earlier study weighed these, and built a spike of the winner:
 

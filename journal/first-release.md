@@ -57,7 +57,7 @@ valid submission committed at each rate.
 | | | 90% of the rate that can be sustained | 77,300, 73,500 and 70,200 a second | met; see below |
 | | | the last phase as fast as the first | p99 74, 80 and 80, against 81, 79 and 110 | met |
 
-In [`steps.toml`](../docs/benchmark.md#the-most-that-a-machine-can-carry) the machine nearly kept up with 60,000 small
+In [`steps.toml`](../docs/internals/benchmark.md#the-most-that-a-machine-can-carry) the machine nearly kept up with 60,000 small
 submissions a second, and with no higher step. The most that it finalized at any step was 79,400. The floods got 97, 92
 and 88% of that.
 
@@ -89,7 +89,7 @@ The machine is a virtual one with 32 AMD EPYC vCPUs and nothing else on it. Its 
 varies by up to 1.7 times between hours. Settings are the defaults, and workloads ran unchanged unless said otherwise.
 The first load on a new machine is slower, since its memory has never been touched, so each series began with 10 s of
 `four-times-peak` that does not count. No run of a series was repeated or left out.
-[The benchmark](../docs/benchmark.md) says how time is counted.
+[The benchmark](../docs/internals/benchmark.md) says how time is counted.
 
 The workloads with faults ran at commit 1fd4399, and all others at a95e55d. The two differ in how a flooding sender is
 limited, and in two rules for wrong clocks and far sequencers.

@@ -37,7 +37,7 @@ its whole slot's memory alive. So each has one object, with room inside for one 
 
 These were [replaced](one-admission.md).
 
-The gateway's window and each chain's are one type, and [limits.md](../docs/limits.md#overload) has its rule. It replaces
+The gateway's window and each chain's are one type, and [limits.md](../docs/reference/limits.md#overload) has its rule. It replaces
 the shed fraction from lag, the strained state with its three quarters, the senders' sketch with its allowance, and two
 budgets of bytes. The tests in `admission` run it against a queue model, and those in `gateway` against whole simulated
 networks.

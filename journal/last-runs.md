@@ -1,6 +1,6 @@
 # The last runs of release 0.4.0
 
-These are all the runs behind [the page on performance](../docs/performance.md), which has the further figures of each. The code is ff7250cf. One later fix concerns only slots that were given up.
+These are all the runs behind [the page on performance](../docs/reference/performance.md), which has the further figures of each. The code is ff7250cf. One later fix concerns only slots that were given up.
 There were three fresh machines of 32 AMD EPYC vCPUs, with one sitting on each. No run had a violation, and none was repeated. Times are p50/p99 in ms, of bundles unless a row says otherwise.
 
 ## In turn with da203992

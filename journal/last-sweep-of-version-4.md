@@ -49,7 +49,7 @@ At 6b0bcb88 or just after, 164 of 179 passed as they were written. None of the o
 | scripts | why they do not pass |
 |---|---|
 | ten of disasters | They follow the steps from before `harborline recover`. The cases of the same names in `scripts/recovery` pass |
-| `successor-ready-after-a-restart` | It is not ready, as asked. It signs for new batches meanwhile, as [the manual](../docs/faults.md) now says |
+| `successor-ready-after-a-restart` | It is not ready, as asked. It signs for new batches meanwhile, as [the manual](../docs/reference/faults.md) now says |
 | `group-without-a-gateway` | The change that it needs is refused |
 | `handover-seen-by-one` | Sequencers clear no replacement in its partition. `TestAHandoverThatOneSequencerSawFinalOutlivesIt` stages the rest |
 | `dead-bucket-connection-is-kept` | It passes once its bucket can list, and its nodes may share that. The read took 15 s |

@@ -80,7 +80,7 @@ took 2.5 cores and 1.3 GB against 2.9 and 1.7; any effect on waits was lost in t
 
 ## Result
 
-`steps.toml` gives two rates to compare with ([method](../docs/benchmark.md#the-most-that-a-machine-can-carry)). Steps in
+`steps.toml` gives two rates to compare with ([method](../docs/internals/benchmark.md#the-most-that-a-machine-can-carry)). Steps in
 one run were chosen over a search across runs, since the machine changes between those. The rate that is sustained is
 set by the exchange, and past it the other chains still grow, so the best rate is the stricter one. Each series is three
 runs of `overload.toml`, with the steps after the first.

@@ -2,7 +2,7 @@
 
 **Problem.** With regions 80 ms apart, a hop is 40 ms, and a hot-chain bundle may take 750 ms: under 19 hops with all
 processing. Counting them on the first design gave 28 in the worst case, and the simulator agreed.
-[docs/scaling.md](../docs/scaling.md#four-regions) has today's figures. Up to [the last runs](#every-run-with-packets-of-1500-bytes), this is the design of release 0.1.0,
+[docs/operate/scaling.md](../docs/operate/scaling.md#four-regions) has today's figures. Up to [the last runs](#every-run-with-packets-of-1500-bytes), this is the design of release 0.1.0,
 measured with packets of 60 KB.
 
 ## Hops
@@ -81,7 +81,7 @@ nothing clear, and longer terms would give a censor more time, so both stay as t
 
 ## Every run with packets of 1,500 bytes
 
-43 virtual machines, as in [docs/scaling.md](../docs/scaling.md#four-regions), whose default was BBR. Builds:
+43 virtual machines, as in [docs/operate/scaling.md](../docs/operate/scaling.md#four-regions), whose default was BBR. Builds:
 
 - A is "Record running ahead on real processes across regions".
 - B is "Ask storage less often when its answers are slow", with the change of C.

@@ -127,7 +127,7 @@ in one data centre.
 ## The figures
 
 Networks came from `harborline-bench prepare`, `harborline init` and `harborline start --host`, with default settings.
-The load was [`harborline-bench run --genesis --part --meet`](../docs/benchmark.md#a-running-network). Each row is one run, and
+The load was [`harborline-bench run --genesis --part --meet`](../docs/internals/benchmark.md#a-running-network). Each row is one run, and
 no run broke a promise check. Saved data was read back for 5 s, which covers at least 3% of it.
 
 The machines were virtual, on shared hosts, with 4 GiB a core, round trips of about 2 ms and, but for four regions, packets of up to 60 KB.

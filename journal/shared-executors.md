@@ -66,7 +66,7 @@ Each row is one run. The p99 is of bundles, in ms. Virtual machines differed muc
 
 `thousand-chains` had a p99 of 98 on 14.6 cores in nine groups. Cut to 11 s, in six, it had 114 on 14.9; with early checks 120 on 16.4; with four workers 132 on 15.7; and with one processor 107 on 13.7.
 
-The three runs in [the manual](../docs/scaling.md#shared-executors) came last. One of them took 480 ms at 50,000 a second, on a calm host, and we do not know why. Their 10.1 to 10.4 GB is the peak after 8 s at 50,000. We did not
+The three runs in [the manual](../docs/operate/scaling.md#shared-executors) came last. One of them took 480 ms at 50,000 a second, on a calm host, and we do not know why. Their 10.1 to 10.4 GB is the peak after 8 s at 50,000. We did not
 measure the memory at 25,000 alone; the runs that were cut to 11 s peaked at 8.6 to 9.6 GB in six groups.
 
 **Wrong guesses.** Slots stretch when reports miss the next block, so we tried to shorten a round. *Early checks* wake a seat for each push, and *workers* start a round on several threads. Both are in "Try early checks and several

@@ -45,7 +45,7 @@ it now has one every 50 ms. That was a guess at the cause, and the next run, bel
 
 `go run ./scripts/state-speed -memory 1073741824 -slots 500`: 10 million keys, 1,600 payments a slot, on four cores of a busy machine, with the files in the
 kernel's cache. The peer is go-ethereum 1.17.10's path-based trie on Pebble, with 1.25 GiB of caches, on the changes that `-dump` wrote. It was run once, between
-the two runs of ours. It is now `evm/bench/trie-speed`, and [the manual](../docs/performance.md#a-large-state) has later runs.
+the two runs of ours. It is now `evm/bench/trie-speed`, and [the manual](../docs/reference/performance.md#a-large-state) has later runs.
 
 | payments a second; CPU µs each | this store, two runs | go-ethereum |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** 400 chains should take 250,000 submissions a second on 400 cores, with a bundle p99 of 250 ms. The rebuilt main
 path had never run at that size. At first it served 161,000 to 246,000 a second, and slots paused for up to 1.5 s.
-[docs/scaling.md](../docs/scaling.md) has the final figures, and [scaling.md](scaling.md) those of release 0.1.0.
+[docs/operate/scaling.md](../docs/operate/scaling.md) has the final figures, and [scaling.md](scaling.md) those of release 0.1.0.
 
 All runs had virtual machines on shared hosts, and a tunnel between them that costs about 45 µs for each packet, ACKs included.
 That is a third of all CPU time used. Hosts took up to 45% of a machine's time, and which machines changed within minutes. So

@@ -23,7 +23,7 @@ But the argument covers neither progress nor followers, and each had a hole.
 | A chain that is cut off with no open bundle is flagged after 1.06 s, against 1.28. A cut of 1 s refused 117 calls, against 27. At 186 slots a second, a batch's life is 2.7 s, against 8 | open |
 | A storage node that lacked a hinted batch did not rush the log while it waited to count again | fixed |
 | A hinted batch counts as missed and never as lost, so `status` does not tell of its rebuild. A second restart forgets that the node was unsure, though it still waits for its horizon | open; listing the signers in a later block would end both |
-| Two limits in docs/faults.md now apply to a default network in one place: votes cast ahead by a lost disk, and outcomes signed ahead | open |
+| Two limits in docs/reference/faults.md now apply to a default network in one place: votes cast ahead by a lost disk, and outcomes signed ahead | open |
 
 Times are simulated, and compare with the commit before trains.
 

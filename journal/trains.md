@@ -18,7 +18,7 @@ It estimated the floor under a light load at 6 ms. At the peak, work sets the fl
 
 ## The design as built
 
-docs/architecture.md has the outline. The parts are:
+docs/internals/architecture.md has the outline. The parts are:
 
 | part | where | what it replaces |
 |---|---|---|
@@ -65,7 +65,7 @@ The simulator has the check `votes_on_proofs`, checks that spent and abandoned v
 
 `TestRandomSchedules/8` had once shown a double vote, and the test was then made to excuse a wiped node everywhere. That seed no longer shows it, at any commit that was tried. With the excuse as narrow as before,
 1,500 seeds fail 5 times, and 2 times without trains. Four of the five were traced. In each, a node was wiped while too few signed, so it joined by the fallback, and its vote had reached no peer that still remembered it.
-docs/faults.md counts such a node as one of those who may lie, so no rule has a hole. The guess that it came from a node which stopped abstaining was wrong. The excuse is narrow again.
+docs/reference/faults.md counts such a node as one of those who may lie, so no rule has a hole. The guess that it came from a node which stopped abstaining was wrong. The excuse is narrow again.
 
 ## Figures
 

@@ -75,7 +75,7 @@ Requests a second, and the median time of one, with the clients' default setting
 
 `npm run speed` in `clients/typescript` starts `harborline up` and times the three in turn. Each worker sends its next
 request when its last is answered, so a lone one's time is a whole number of slots. These figures were taken with slots of 16 ms, as under `steady_slots`.
-By default, a light load gets [quicker slots](../docs/architecture.md#the-pace-of-slots). Each figure is of one second after a warm-up, on 32 cores that were busy with other work: trust the ratios. The first row is the median of three runs,
+By default, a light load gets [quicker slots](../docs/internals/architecture.md#the-pace-of-slots). Each figure is of one second after a warm-up, on 32 cores that were busy with other work: trust the ratios. The first row is the median of three runs,
 and the others are of one.
 
 Signing on the calling thread took a browser about 1 ms.

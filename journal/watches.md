@@ -23,4 +23,4 @@ reader holds up no payment. Mere progress goes out in one reply for all of a str
 **One caller's watches could hold up another's,** since small spans went into one queue for processor time. A caller now has 32 places in it. Likewise its watches of a chain
 that was down kept all its turns at catching up, so those are now counted by chain.
 
-[Performance](../docs/performance.md#a-crowd) has the figures.
+[Performance](../docs/reference/performance.md#a-crowd) has the figures.

@@ -10,14 +10,14 @@ After N accounts have each chosen one of two new keys, the chain must tell 2^N h
 Room only for accounts that hold something does not help, since one unit can visit them all. A lossy record either gives a stolen key its account back, or locks out an account that changed nothing.
 So the number of accounts must be limited, which sponsors do, or an account must take its room early, which naming a recovery key does. [The designs that lost](bugs/strangers-use-up-the-room-for-keys.md) are all of those kinds.
 The argument was checked again for version 6. It has one way out, which is to keep only a root and have each leg bring a proof of its keys. That is a new format of submissions, and somebody must still store the N bits.
-This one is now [a stated limit](../docs/accounts.md#limits), and its test asserts it.
+This one is now [a stated limit](../docs/build/accounts.md#limits), and its test asserts it.
 
 ## Retired admins mislead a node
 
 In one history the admins retire in slot 20, and later sign a recovery that keeps slot 10. In another, all sequencers are lost after slot 10, and the same admins sign the same recovery.
 A node that knows the log up to slot 10, and hears from nobody else, has the same bytes in both. It must follow in the second, or there is no recovery. So it follows in the first.
 
-Waiting for the old sequencers never ends in the second history. A date does not help, since retired admins can sign today's. What is left is a word from outside for each node, or that retired keys are destroyed. This one is now [a stated limit](../docs/faults.md#liars), and its test asserts it.
+Waiting for the old sequencers never ends in the second history. A date does not help, since retired admins can sign today's. What is left is a word from outside for each node, or that retired keys are destroyed. This one is now [a stated limit](../docs/reference/faults.md#liars), and its test asserts it.
 
 ## A lying executor holds up an upgrade
 

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.24;
 
-/// A bundle that a contract wants to be made in its name. docs/errands.md has the rules.
+/// A bundle that a contract wants to be made in its name. docs/build/errands.md has the rules.
 struct Errand {
     Leg[] legs; // on different chains. An empty one is added for this chain, unless it has one
     Amount[] amounts;
@@ -9,7 +9,7 @@ struct Errand {
     uint32 within; // it lapses once block.timestamp has grown by so much, which is at most 600
 }
 
-/// One on a Go chain has only steps. One on an EVM chain has the other fields, as in docs/evm-bundles.md.
+/// One on a Go chain has only steps. One on an EVM chain has the other fields, as in docs/build/evm-bundles.md.
 struct Leg { uint32 chain; Step[] steps; bool deposit; Call[] calls; bool lateDeposit; Call[] then; }
 
 /// A call on a Go chain, whose args are JSON.

@@ -12,7 +12,7 @@ import {RateLimiter} from "@openzeppelin/contracts/utils/RateLimiter.sol";
 import {ReentrancyGuard} from "@openzeppelin/contracts/utils/ReentrancyGuard.sol";
 
 /// Holds on Ethereum the tokens for which a Harborline network's port has minted assets. It trusts a threshold of wardens, and
-/// has had no outside audit. docs/port.md describes it.
+/// has had no outside audit. docs/build/port.md describes it.
 ///
 /// All that the port must know is in one numbered list of entries. All that it answers is in statements. Amounts are in a
 /// token's units, unless they are called raw. The owner is a timelock that only the governor can use.

@@ -1,5 +1,5 @@
 // Command perps is the bundled exchange as a chain's program, so that a running network can gain one whose unit is an asset.
-// docs/assets.md has the commands.
+// docs/build/assets.md has the commands.
 package main
 
 import (

@@ -11,7 +11,7 @@ import (
 	"harborline.example/harborline/apps/bank"
 )
 
-// newTreasury sells 1,000 of chain x for chain y's value in the pool, at a set time and with nobody's key. docs/errands.md shows it.
+// newTreasury sells 1,000 of chain x for chain y's value in the pool, at a set time and with nobody's key. docs/build/errands.md shows it.
 func newTreasury(x, y, pool app.ChainID) *app.Application {
 	a := app.New("treasury", 1)
 	app.Call(a, "plan", "Plans the sale.", func(ctx *app.Context, at time.Time) (app.None, error) {

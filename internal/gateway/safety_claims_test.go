@@ -16,7 +16,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// depositAndTrade is the bundle of docs/applications.md, with the exchange deciding.
+// depositAndTrade is the bundle of docs/reference/applications.md, with the exchange deciding.
 func (w *world) depositAndTrade(key *sig.Key) *wire.Submission {
 	order := exchange.Order{
 		Ticket: exchange.Ticket{Side: exchange.Buy, Price: 1020}, Size: 2, FillOrKill: true,

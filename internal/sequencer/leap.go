@@ -97,7 +97,7 @@ func (l *leaper) tick() {
 		l.stoodAt, l.stood = last, 0
 	}
 	if l.stood == missingTicks {
-		l.cfg.Log.Warn(`no peer has supplied this node's next slot; still trying. If none has it, see "Lost slots" in docs/recovery.md`,
+		l.cfg.Log.Warn(`no peer has supplied this node's next slot; still trying. If none has it, see "Lost slots" in docs/operate/recovery.md`,
 			"slot", last+1)
 	}
 }

@@ -119,7 +119,7 @@ func (l *losses) tick() {
 }
 
 func (l *losses) warn(from, to pageNumber) {
-	l.cfg.Log.Warn(`no peer has supplied these old slots; still trying. If none has them, see "Lost slots" in docs/recovery.md`,
+	l.cfg.Log.Warn(`no peer has supplied these old slots; still trying. If none has them, see "Lost slots" in docs/operate/recovery.md`,
 		"first", from.before()+1, "last", to.before())
 }
 

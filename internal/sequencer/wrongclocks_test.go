@@ -12,7 +12,7 @@ import (
 )
 
 // A wrong clock counts as a faulty sequencer. These tests have more faults than the committee bears, so the log's time may be
-// wrong. They hold what docs/faults.md says of that. Package gateway has the refusal of calls meanwhile.
+// wrong. They hold what docs/reference/faults.md says of that. Package gateway has the refusal of calls meanwhile.
 
 func TestTheLogTakesTheRightTimeSoonAfterAllClocksBootedBehind(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 # Bugs that were fixed
 
-Each entry says how a bug showed, what caused it, and how it was fixed. They are listed by file name. The open ones are in [Known issues](../../docs/known-issues.md).
+Each entry says how a bug showed, what caused it, and how it was fixed. They are listed by file name. The open ones are in [Known issues](../../docs/reference/known-issues.md).
 
 - [One signer's burst provoked its own refusals](a-burst-provokes-its-own-refusals.md)
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)

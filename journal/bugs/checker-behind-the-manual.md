@@ -5,7 +5,7 @@
 **How it showed.** After a blackout, `aborts_have_their_cause` failed on bundles that aborted as `conflict` 13 to 15 slots after
 their place. In a rolling upgrade, `errors_are_as_documented` failed on `abort_inferred`.
 
-**Cause.** The product was right both times. [Concepts](../../docs/execution.md#waiting) gives two conflicts that need no wait: a leg
+**Cause.** The product was right both times. [Concepts](../../docs/reference/execution.md#waiting) gives two conflicts that need no wait: a leg
 whose report missed the log, and a deciding leg that needs a further key. The checker wanted the patience before each.
 And `abort_inferred` is in the manual of release 0.1.0, whose gateways answer until the upgrade reaches them.
 

@@ -33,6 +33,6 @@ while too few sequencers run for a roll call. A sequencer that has heard the pro
 That case failed in 2 of 24 runs. I first blamed outcomes that were signed ahead, and then a nearly full disk, but the notes on the disks had the proof. The plan now says both.
 
 **Left.** If every witness is away, old disks are byte for byte an earlier blackout in which those nodes died, after which the log must go on. A call that is only saved has no witness on a disk.
-An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/faults.md#disks) have these.
+An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/reference/faults.md#disks) have these.
 
 **Tests.** `TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout`, and the others in `internal/gateway/rollcall_test.go`, of which the last holds the limit. `TestAFinalizationOutlastsAPowerCutWithItsNote`.

@@ -1,4 +1,4 @@
-// Who may write to a chain, and who may act for an account. From docs/sponsors.md and docs/accounts.md.
+// Who may write to a chain, and who may act for an account. From docs/build/sponsors.md and docs/build/accounts.md.
 import { accountOf, SET_KEYS } from "../model/keys.js";
 import { groupBy, must } from "../util.js";
 import { type Check, committed, turnedAway } from "./evidence.js";

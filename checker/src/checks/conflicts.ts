@@ -1,4 +1,4 @@
-// The conflicts that need no wait. From "Early conflicts" in docs/execution.md.
+// The conflicts that need no wait. From "Early conflicts" in docs/reference/execution.md.
 import type { Flow } from "../model/bank.js";
 import { accountOf, SET_KEYS } from "../model/keys.js";
 import type { Leg, Outcome } from "../record.js";

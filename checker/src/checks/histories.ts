@@ -9,7 +9,7 @@ import { sentAfter } from "./order.js";
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
 
-/** From "Withdrawals" in docs/execution.md: the first age at which the verdict of a leg that does not decide can be overdue. */
+/** From "Withdrawals" in docs/reference/execution.md: the first age at which the verdict of a leg that does not decide can be overdue. */
 const OVERDUE_SLOTS = 16;
 
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));

@@ -1,4 +1,4 @@
-// A sender's calls on one chain, against their order of sending and that in the log. From docs/execution.md.
+// A sender's calls on one chain, against their order of sending and that in the log. From docs/reference/execution.md.
 import { balance, readsItsBalance } from "../model/bank.js";
 import { accountOf } from "../model/keys.js";
 import type { Leg, Outcome } from "../record.js";

@@ -2,7 +2,7 @@
 import { groupBy } from "../util.js";
 import { type Check, committed, turnedAway } from "./evidence.js";
 
-/** Docs/api.md's table of errors: each code's status, and whether it is worth a retry. */
+/** Docs/reference/api.md's table of errors: each code's status, and whether it is worth a retry. */
 const ERRORS = new Map(
   Object.entries({
     invalid_argument: "malformed too_large wrong_network unknown_chain duplicate_chain bad_signature expiry_too_far",

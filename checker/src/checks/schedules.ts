@@ -1,4 +1,4 @@
-// The calls that the guest makes by itself. From "Scheduled calls" in docs/app.md.
+// The calls that the guest makes by itself. From "Scheduled calls" in docs/reference/app.md.
 import { isDeepStrictEqual } from "node:util";
 import { type Plan, ringOf } from "../model/guest.js";
 import { type Check, committed } from "./evidence.js";

@@ -1,4 +1,4 @@
-// The end of a session. From "Sessions" in docs/accounts.md. Only readings show a slot's time, so the others lie between two.
+// The end of a session. From "Sessions" in docs/build/accounts.md. Only readings show a slot's time, so the others lie between two.
 import { grantEnds } from "../model/keys.js";
 import type { Leg } from "../record.js";
 import type { Evidence } from "./evidence.js";

@@ -1,4 +1,4 @@
-// The signed bytes, from docs/protocol.md: as much as it takes to pass answers on, and to forge them.
+// The signed bytes, from docs/reference/protocol.md: as much as it takes to pass answers on, and to forge them.
 import { sign } from "node:crypto";
 import type { Place } from "../record.js";
 import { nativeKey } from "../run/plan.js";

@@ -1,4 +1,4 @@
-// From docs/assets.md. The load stays far from the limits on a supply and on a claim, and has no open amounts of an asset.
+// From docs/build/assets.md. The load stays far from the limits on a supply and on a claim, and has no open amounts of an asset.
 import { isDeepStrictEqual } from "node:util";
 import type { Chain, Draft, Leg } from "../record.js";
 import type { Flow } from "./bank.js";

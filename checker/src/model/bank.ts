@@ -1,4 +1,4 @@
-// Balances and flows, from "What all four share" in docs/applications.md.
+// Balances and flows, from "What all four share" in docs/reference/applications.md.
 import type { Chain, Draft, Leg } from "../record.js";
 import { must } from "../util.js";
 import { chargeSession, methodsOf, SET_KEYS } from "./keys.js";

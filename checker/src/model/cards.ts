@@ -1,4 +1,4 @@
-// From "cards" in docs/applications.md. No run lasts until a round's deadline, so `settle` is left out.
+// From "cards" in docs/reference/applications.md. No run lasts until a round's deadline, so `settle` is left out.
 import { must, range, sha256 } from "../util.js";
 import { balance, bank } from "./bank.js";
 import { type Application, type Context, Refusal, type State } from "./state.js";

@@ -1,4 +1,4 @@
-// From "exchange" in docs/applications.md. The load stays far from its limits, so they are left out.
+// From "exchange" in docs/reference/applications.md. The load stays far from its limits, so they are left out.
 import { range, sum } from "../util.js";
 import { balance, bank } from "./bank.js";
 import { type Application, type Context, Refusal, State } from "./state.js";

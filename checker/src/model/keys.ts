@@ -1,4 +1,4 @@
-// An account's further keys, from docs/accounts.md.
+// An account's further keys, from docs/build/accounts.md.
 import type { Leg } from "../record.js";
 import { type Context, Refusal, type State } from "./state.js";
 

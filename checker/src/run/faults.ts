@@ -1,4 +1,4 @@
-// Faults from a seed, within docs/faults.md. Each one records the evidence that it took hold.
+// Faults from a seed, within docs/reference/faults.md. Each one records the evidence that it took hold.
 import { cpSync, existsSync, readdirSync, renameSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";

@@ -1,4 +1,4 @@
-// Command harborline-port is the executor of a port, its wardens, its guardian and its relays. docs/port.md describes them.
+// Command harborline-port is the executor of a port, its wardens, its guardian and its relays. docs/build/port.md describes them.
 package main
 
 import (
@@ -29,7 +29,7 @@ func main() {
 	root := &cobra.Command{
 		Use: "harborline-port", Version: release.Version(), Short: "Money from Ethereum on Harborline",
 		Long: `Money from Ethereum on Harborline. Like any chain's program, it also has "node FOLDER", "versions" and "check".` +
-			"\nIt trusts its wardens, and has had no outside audit: see docs/port.md. It links go-ethereum, which is under the GNU LGPL, version 3.",
+			"\nIt trusts its wardens, and has had no outside audit: see docs/build/port.md. It links go-ethereum, which is under the GNU LGPL, version 3.",
 		Example: "  harborline up\n  anvil --block-time 1 --slots-in-an-epoch 1\n  harborline-port up",
 	}
 	root.SetOut(os.Stdout)

@@ -142,7 +142,7 @@ func TestTheFirstRotThatIsFoundHasAllOtherFilesRead(t *testing.T) {
 	require.ElementsMatch(t, rotten, k.suspected())
 }
 
-// This is a limit of docs/faults.md: nothing shows rot between two reads.
+// This is a limit of docs/reference/faults.md: nothing shows rot between two reads.
 func TestRotCountsAsHeldUntilItsFileIsRead(t *testing.T) {
 	k := rotsAt(t, 30)
 	k.Run(time.Hour)

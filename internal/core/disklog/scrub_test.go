@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 )
 
-// docs/archive.md promises a week. A pass must keep to that even if other work takes half of its steps.
+// docs/operate/archive.md promises a week. A pass must keep to that even if other work takes half of its steps.
 func TestTheScrubKeepsToItsPeriod(t *testing.T) {
 	const week, least = 7 * 24 * time.Hour, 512 << 10
 	for _, bytes := range []int{1 << 30, 1 << 40, 20 << 40, 200 << 40} {

@@ -29,7 +29,7 @@ func (f *Follower) noteUnsupplied(p *wire.ProvenSlice) {
 			f.opts.Unsupplied()
 			return
 		}
-		f.cfg.Log.Warn(`no sequencer has supplied this node's next slots; still trying. If none has them, see "Lost slots" in docs/recovery.md`,
+		f.cfg.Log.Warn(`no sequencer has supplied this node's next slots; still trying. If none has them, see "Lost slots" in docs/operate/recovery.md`,
 			"slot", w.next)
 	}
 }

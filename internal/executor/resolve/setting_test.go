@@ -108,7 +108,7 @@ func TestSafetyTimeNeverGoesBackInAGroup(t *testing.T) {
 	require.EqualValues(t, l.slot-1, l.count("paid"), "one unit for each of %d intervals", l.slot-1)
 }
 
-// The same without a group, in an application that keeps to docs/chains.md: its legs use only counters. Bets close
+// The same without a group, in an application that keeps to docs/build/chains.md: its legs use only counters. Bets close
 // at a fixed time, and settling empties the pot. The settlement must not pass the open bet.
 func TestSafetyNoCallCommitsWithATimeBeforeAnEarlierCalls(t *testing.T) {
 	closes := timeOf(5).Std()

@@ -133,18 +133,18 @@ func TestEveryMetricThatIsNamedExists(t *testing.T) {
 			require.True(t, names[prefix+strings.TrimSuffix(name, "_bucket")], "%s names %s", path, name)
 		}
 	}
-	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/runbooks.md"} {
+	for _, path := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "docs/operate/runbooks.md"} {
 		check(path, "", matches(`\b((?:harborline|process)_\w+)`, readFile(t, path)))
 	}
-	lastColumn := strings.Join(matches(`(?m)\|([^|\n]*)\|$`, readFile(t, "docs/limits.md")), "")
-	check("docs/limits.md", "harborline_", matches("`(\\w+)`", lastColumn))
+	lastColumn := strings.Join(matches(`(?m)\|([^|\n]*)\|$`, readFile(t, "docs/reference/limits.md")), "")
+	check("docs/reference/limits.md", "harborline_", matches("`(\\w+)`", lastColumn))
 	check("status --nodes", "harborline_", matches(`m\["(\w+)"\]`, readFile(t, "internal/tools/cli/monitor.go")))
 }
 
 func TestEveryAlertHasARunbookAndATest(t *testing.T) {
 	rules := readFile(t, "deploy/alerts.yml")
 	alerts := matches(`alert: (\w+)`, rules)
-	require.Equal(t, alerts, matches(`(?m)^## (\w+)`, readFile(t, "docs/runbooks.md")))
+	require.Equal(t, alerts, matches(`(?m)^## (\w+)`, readFile(t, "docs/operate/runbooks.md")))
 	tested := matches(`alertname="(\w+)",alertstate="firing"`, readFile(t, "deploy/alerts_test.yml"))
 	slices.Sort(tested)
 	require.ElementsMatch(t, alerts, slices.Compact(tested))

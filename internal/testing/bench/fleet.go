@@ -112,7 +112,7 @@ func (f Fleet) place(w *workload.Workload, source *traffic.Generator, chains []l
 }
 
 // executorCores estimates what one executor of each chain uses, from a sample of the traffic and the rule in
-// docs/scaling.md.
+// docs/operate/scaling.md.
 func executorCores(w *workload.Workload, source *traffic.Generator) []float64 {
 	const idle, perCall = 0.025, 0.06 / 1000
 	rate := float64(w.Schedule().Count()) / w.Duration().Seconds()

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md.
+// Package knownbug marks a test as expected to fail, for a bug in docs/reference/known-issues.md.
 package knownbug
 
 // T is the part of testing.TB that Shows uses.
@@ -15,7 +15,7 @@ type T interface {
 func Shows(t T, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Fatalf("the known bug is gone: assert the promise here, and take the bug out of docs/known-issues.md")
+		t.Fatalf("the known bug is gone: assert the promise here, and take the bug out of docs/reference/known-issues.md")
 		return
 	}
 	t.Skipf("expected failure: %v", broken)

@@ -27,7 +27,7 @@ import (
 // guide says has happened did.
 func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 	t.Parallel()
-	page, r := readPage(t, "operating.md", "openssl", "curl"), newReader(t)
+	page, r := readPage(t, "operate/operating.md", "openssl", "curl"), newReader(t)
 	followUpTo := func(heading string) {
 		at := strings.Index(page, "\n## "+heading+"\n")
 		require.Positive(t, at, heading)

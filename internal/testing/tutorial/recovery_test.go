@@ -4,7 +4,7 @@ import "testing"
 
 func TestTheRehearsalOfARecoveryWorksAsWritten(t *testing.T) {
 	t.Parallel()
-	rehearsal, r := section(t, "recovery.md", "Rehearse"), newReader(t)
+	rehearsal, r := section(t, "operate/recovery.md", "Rehearse"), newReader(t)
 	r.run(`go build -C "$ROOT" -o "$SHELF/harborline" ./cmd/harborline; export PATH=$SHELF:$PATH`)
 	r.follow(rehearsal, "")
 }

@@ -23,10 +23,10 @@ const publishRepository = `(export GIT_DIR=$SHELF/harborline.git; git init --qui
 
 func TestTheTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
-	page := readPage(t, "tutorial.md", "node", "npm", "git", "curl")
-	install, migration := readPage(t, "installing.md"), section(t, "recipes.md", "A migration")
-	byHand, inGo := section(t, "api.md", "With curl and grpcurl"), section(t, "clients.md", "A first program in Go")
-	deadline := section(t, "recipes.md", "A deadline")
+	page := readPage(t, "start/tutorial.md", "node", "npm", "git", "curl")
+	install, migration := readPage(t, "start/installing.md"), section(t, "build/recipes.md", "A migration")
+	byHand, inGo := section(t, "reference/api.md", "With curl and grpcurl"), section(t, "build/clients.md", "A first program in Go")
+	deadline := section(t, "build/recipes.md", "A deadline")
 
 	for way, publish := range map[string]string{
 		"archive": `export ARCHIVE; ARCHIVE=$("$ROOT/scripts/release" "$SHELF")`,

@@ -1,4 +1,4 @@
-# The output of "watch" fails, as on a full disk. Right: it prints the slot to go on from, as docs/cli.md promises for an error.
+# The output of "watch" fails, as on a full disk. Right: it prints the slot to go on from, as docs/reference/cli.md promises for an error.
 # CONTROL=1 interrupts it instead.
 make_net 4 4; boot; pay 50 1 record
 out=/dev/full; [ -z "$CONTROL" ] || out=/dev/null

@@ -1,5 +1,5 @@
 // Package frame is the stream between a client and a gateway: its two kinds of message, in the canonical encoding,
-// and the WebSocket that carries them. docs/api.md describes it for other clients.
+// and the WebSocket that carries them. docs/reference/api.md describes it for other clients.
 package frame
 
 import (
