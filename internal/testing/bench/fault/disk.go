@@ -19,6 +19,8 @@ const (
 	// quietTime is how long a file must have been left alone for its time stamp to prove that. Time stamps are
 	// as coarse as the kernel's tick.
 	quietTime = 50 * time.Millisecond
+	// reopened is the one file that a node overwrites without keeping it open: an executor's tail.
+	reopened = "tail"
 )
 
 // diskCopy is a node's data as it was at one instant, as a crash of its process would have left it.
@@ -53,11 +55,12 @@ func copyDisk(v *victim, scratch string) (*diskCopy, error) {
 	return c, errors.Join(err, v.thaw())
 }
 
-// mayChange tells which files a process could write to without opening them anew.
+// mayChange tells which files a process may yet write to.
 func mayChange(pid int) func(fs.FileInfo) bool {
 	open, err := proc.Writing(pid)
 	return func(file fs.FileInfo) bool {
-		return err != nil || slices.ContainsFunc(open, func(other fs.FileInfo) bool { return os.SameFile(file, other) })
+		return err != nil || file.Name() == reopened ||
+			slices.ContainsFunc(open, func(other fs.FileInfo) bool { return os.SameFile(file, other) })
 	}
 }
 

@@ -137,7 +137,8 @@ func TestIsolationIsProbed(t *testing.T) {
 
 func TestADiskCopyIsOfOneInstant(t *testing.T) {
 	v := start(t).victims["storage:0"]
-	sealed := filepath.Join(v.DataDir(), "sealed")
+	sealed, tail := filepath.Join(v.DataDir(), "sealed"), filepath.Join(v.DataDir(), "tail")
+	require.NoError(t, os.WriteFile(tail, make([]byte, largeBytes), 0o600))
 	require.NoError(t, os.WriteFile(sealed, make([]byte, largeBytes), 0o600))
 	count := func(dir, name string) uint64 {
 		return binary.BigEndian.Uint64(must(os.ReadFile(filepath.Join(dir, name))))
@@ -152,6 +153,8 @@ func TestADiskCopyIsOfOneInstant(t *testing.T) {
 		return count(v.DataDir(), "b") > count(kept.dir, "a")
 	}, time.Minute, time.Millisecond)
 	require.Len(t, kept.linked, 1)
+	require.NoError(t, os.Truncate(tail, 1))
+	require.NoError(t, kept.verify())
 
 	require.NoError(t, kept.detach())
 	require.NoError(t, os.Truncate(sealed, 1))
