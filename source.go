@@ -35,6 +35,7 @@ import "embed"
 //go:embed internal/base/slab/*[^t].go
 //go:embed internal/base/socket/*[^t].go internal/base/socket/*[^s]t.go
 //go:embed internal/base/spans/*[^t].go
+//go:embed internal/base/steps/*[^t].go
 //go:embed internal/base/system/*[^t].go
 //go:embed internal/base/textfile/*[^t].go
 //go:embed internal/base/timing/*[^t].go

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"context"
+	"encoding/gob"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/harborline/internal/base/socket"
+	"harborline.example/harborline/internal/base/steps"
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -51,6 +54,7 @@ func adminServer(address net.Addr, metrics func(chain string) prometheus.Gathere
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.HandleFunc("GET /debug/steps", serveSteps)
 	}
 	var idle socket.Lobby
 	return &http.Server{
@@ -63,6 +67,23 @@ func adminServer(address net.Addr, metrics func(chain string) prometheus.Gathere
 			}
 		},
 	}
+}
+
+// serveSteps records for as long as the parameter "for" says.
+func serveSteps(w http.ResponseWriter, r *http.Request) {
+	length, err := time.ParseDuration(r.FormValue("for"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), length)
+	defer cancel()
+	marks, err := steps.Record(ctx)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	_ = gob.NewEncoder(w).Encode(marks) // the asker has gone
 }
 
 // observeNode registers what every role reports.

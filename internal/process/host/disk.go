@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborline.example/harborline/internal/base/steps"
 	"harborline.example/harborline/internal/core/node"
 )
 
@@ -22,6 +23,12 @@ func (h *Host) WriteDirect(file vfs.File, data []byte, offset int64, done func(e
 		var err error
 		if d.aio, err = newAIO(h.Wake); err != nil {
 			h.cfg.Log.Info("the system refuses asynchronous writes, so threads will wait for the disk", "error", err)
+		}
+	}
+	if began, written := h.Now(), done; steps.On() {
+		done = func(err error) {
+			steps.Since(steps.Writing, began)
+			written(err)
 		}
 	}
 	if h.disk.aio == nil || !h.disk.aio.submit(file.Fd(), data, offset, done) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/base/steps"
 	"harborline.example/harborline/internal/base/timing"
 )
 
@@ -141,12 +142,14 @@ func (h *Host) turn() time.Time {
 	if !h.stopped {
 		deadline = h.core.EndTurn()
 	}
+	steps.Since(steps.Computing, began)
 	h.links.Flush(began, h.queue.pending())
 	now := time.Now()
 	if !h.queue.pending() { // or else the next turn follows at once, and may have another deadline
 		h.wakeAt(timing.Earliest(deadline, h.timers.Next(), h.links.PollBy(now)), now)
 	}
 	h.governor.adjust(now, h.computeDelay())
+	steps.Since(steps.Sending, began) // where it was not computing
 	h.turns.Inc()
 	h.busy.Add(now.Sub(began).Seconds())
 	return began
@@ -171,7 +174,9 @@ func (h *Host) Compute(cost time.Duration, work, done func()) {
 	if h.inlined+cost > inlineBudget {
 		due := time.Now().Add(cost)
 		h.Work(func() {
+			began := time.Now()
 			work()
+			steps.Since(steps.Computing, began)
 			h.delayed.Add(int64(max(time.Since(due), 0)))
 		}, done)
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/base/parallel"
+	"harborline.example/harborline/internal/base/steps"
 )
 
 // What a write costs for each link and each byte. A turn's writes are worth another goroutine from leastHandover on.
@@ -73,6 +74,7 @@ func (t *Transport) lend(now time.Time, moreToDo bool) {
 }
 
 func (h *handover) write() {
+	defer steps.Since(steps.Sending, time.Now())
 	parallel.For(h.writers, func(first int) {
 		for i := first; i < len(h.writes); i += h.writers {
 			w := &h.writes[i]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/steps"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -32,6 +33,7 @@ func (e *Engine) back(view wire.View, r *round) {
 	c := r.proposed
 	if e.backed != c.hash {
 		e.timeStep(e.metrics.steps.checked, c)
+		noteStep(steps.Backed, c)
 		if parent := e.resolve(c.block.Header.Parent); c.entry != nil && r.leader != e.cfg.Self.Index {
 			e.pace.follow(c, parent, r.proposal)
 		}

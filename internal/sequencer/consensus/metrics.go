@@ -11,7 +11,7 @@ type metrics struct {
 	clockJump, clockLead                                   prometheus.Gauge
 	fetches, fallbacks, earlyBlocks, unproven              prometheus.Counter
 	nullified                                              *prometheus.CounterVec
-	steps                                                  steps
+	steps                                                  stepTimes
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {

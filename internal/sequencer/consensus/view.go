@@ -88,7 +88,7 @@ func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Ti
 	e.cfg.Send(proposal, e.audience()...)
 	c.seen = e.cfg.Now()
 	e.metrics.steps.built.Observe(c.seen.Sub(began).Seconds())
-	if entry == nil {
+	if noteProposed(c); entry == nil {
 		c.hash = c.block.Header.Hash()
 	}
 	e.blocks[c.hash] = c

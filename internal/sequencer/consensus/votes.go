@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/steps"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -167,6 +168,7 @@ func (e *Engine) gate(v *wire.Vote) {
 			sendMACs()
 		} else {
 			e.timeStep(e.metrics.steps.voted, c)
+			noteStep(steps.Voted, c)
 		}
 		e.cfg.Send(v, e.audience()...)
 		e.release(p)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/testing/bench/fault"
+	"harborline.example/harborline/internal/testing/bench/phases"
 	"harborline.example/harborline/internal/testing/bench/proc"
 	"harborline.example/harborline/internal/testing/bench/record"
 	"harborline.example/harborline/internal/testing/bench/result"
@@ -45,15 +46,16 @@ type localRun struct {
 	profiles  sync.WaitGroup
 	removing  sync.WaitGroup
 	perfError error
+	steps     []phases.Node
 }
 
 // open starts the network. Call close whatever it returns.
 func (l *localRun) open(ctx context.Context) (err error) {
 	for _, name := range l.Profiles {
 		nodes := l.workload.Select(name)
-		if len(nodes) == 0 && name != result.Generator && name != machine {
-			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, %s or %s", name,
-				result.Generator, machine)
+		if len(nodes) == 0 && name != result.Generator && name != machine && name != stepsProfile {
+			return fmt.Errorf("cannot profile %q: name a node or group such as gateway:0, %s, %s or %s", name,
+				result.Generator, machine, stepsProfile)
 		}
 		l.profiled = append(l.profiled, nodes...)
 	}
@@ -147,6 +149,14 @@ func (l *localRun) beginLoad(ctx context.Context, start time.Time) {
 	}
 	if slices.Contains(l.Profiles, machine) {
 		l.profiles.Go(func() { l.perfError = l.profileMachine(ctx, start) })
+	}
+	if slices.Contains(l.Profiles, stepsProfile) {
+		l.profiles.Go(func() {
+			var err error
+			if l.steps, err = l.profileSteps(ctx, start); err != nil {
+				l.log("%v", err)
+			}
+		})
 	}
 	if slices.Contains(l.Profiles, result.Generator) {
 		l.profile(result.Generator, func(file *os.File) error {
@@ -243,7 +253,7 @@ func (l *localRun) addCost(r *result.Result) {
 	}
 	r.AddCost(l.workload.Duration(), l.meter.all, l.meter.roles, l.grown)
 	r.AddBytes(l.bytes)
-	r.PIDs = l.pids
+	r.PIDs, r.Steps = l.pids, phases.Of(l.steps)
 	r.AddSamples(l.workload.Duration(), slices.Concat(l.meter.memory, l.meter.keys))
 }
 

@@ -102,7 +102,7 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 	flags.BoolVar(&options.KeepLogs, "keep-logs", false,
 		"keep each node's log and last metrics, also if the run passes")
 	flags.StringSliceVar(&options.Profiles, "profile", nil,
-		"save CPU profiles of these `nodes`, groups, \"generator\" or, with perf, the whole \"machine\"")
+		"save CPU profiles of these `nodes`, groups, \"generator\" or, with perf, the whole \"machine\"; \"steps\" says where the time goes")
 	flags.Uint32Var(&options.SlotMicros, "slot-micros", 0, "the topology's slot_micros (default: the network's own)")
 	flags.BoolVar(&options.Packs, "packs", false, "have storage make packs, and delete the shards that they cover")
 

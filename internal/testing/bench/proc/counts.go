@@ -17,6 +17,7 @@ type Counts struct {
 	Allocations    int64
 	AllocatedBytes int64
 	Messages       int64         // sent on links
+	Queued         time.Duration // for which its threads have waited for a processor
 	Busy           time.Duration // in the turns of its loop; of several processes, the most
 }
 
@@ -40,6 +41,7 @@ func (c *Counts) add(other Counts, times int64) {
 	c.Allocations += times * other.Allocations
 	c.AllocatedBytes += times * other.AllocatedBytes
 	c.Messages += times * other.Messages
+	c.Queued += time.Duration(times) * other.Queued
 }
 
 // NodeCounts asks the kernel and a node's metrics what the node's process has done since it started.

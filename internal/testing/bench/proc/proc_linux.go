@@ -85,6 +85,11 @@ func kernelCounts(pid int) (c Counts, err error) {
 			c.Wakeups += field(status, "voluntary_ctxt_switches")
 			c.Preemptions += field(status, "nonvoluntary_ctxt_switches")
 		}
+		var ran, queued time.Duration
+		times, _ := os.ReadFile(filepath.Join(dir, "task", thread.Name(), "schedstat")) // not every kernel keeps them
+		if _, err := fmt.Sscan(string(times), &ran, &queued); err == nil {
+			c.Queued += queued
+		}
 	}
 	calls, err := os.ReadFile(filepath.Join(dir, "io"))
 	c.ReadCalls, c.WriteCalls = field(calls, "syscr"), field(calls, "syscw")

@@ -3,6 +3,7 @@ package result
 import (
 	"time"
 
+	"harborline.example/harborline/internal/testing/bench/phases"
 	"harborline.example/harborline/internal/testing/bench/proc"
 )
 
@@ -25,6 +26,8 @@ type Cost struct {
 	Footprint
 	Roles map[string]Footprint `json:"roles"` // also AllNodes, and the Generator, which is not among them
 	PIDs  map[string]int       `json:"pids"`  // by name, as the load began, for reading a profile of the whole machine
+	// Steps is empty unless they were profiled.
+	Steps []phases.Phase `json:"steps,omitempty"`
 }
 
 // Footprint is what some processes used.
@@ -39,6 +42,8 @@ type Footprint struct {
 	CrossZoneBytesPerByte float64 `json:"cross_zone_bytes_per_byte,omitempty"`
 
 	BusiestLoop float64 `json:"busiest_loop"`
+	// QueuedCores is how many of their threads were, on average, ready to run and waiting for a processor.
+	QueuedCores float64 `json:"queued_cores"`
 
 	// These are for each submission.
 	Wakeups     float64 `json:"wakeups"`
@@ -55,6 +60,7 @@ func (r *Result) AddCost(length time.Duration, all Usage, roles map[string]Usage
 	cost := func(u Usage, grown int64) Footprint {
 		c := Footprint{CPUCores: round(u.CPU.Seconds() / length.Seconds()), RSSMB: round(float64(u.RSSBytes) / 1e6)}
 		c.BusiestLoop, c.PSSMB = round(u.Busy.Seconds()/length.Seconds()), round(float64(u.PSSBytes)/1e6)
+		c.QueuedCores = round(u.Queued.Seconds() / length.Seconds())
 		if r.served > 0 && r.savedBytes > 0 {
 			each := func(count int64) float64 { return round(float64(count) / float64(r.served)) }
 			c.CPUMicros, c.Wakeups, c.Preemptions = each(u.CPU.Microseconds()), each(u.Wakeups), each(u.Preemptions)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"text/tabwriter"
 	"time"
+
+	"harborline.example/harborline/internal/testing/bench/phases"
 )
 
 // WriteTable writes the result for people.
@@ -39,6 +41,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 		r.writeTimeline(w)
 	}
 	if r.Cost != nil {
+		phases.Write(w, r.Steps)
 		r.writeCost(w)
 	}
 	writeCounts(w, "outcome\tsubmissions", r.Outcomes)
@@ -83,10 +86,10 @@ func (c *Cost) writeCost(w io.Writer) {
 	last := []string{AllNodes, Generator}
 	roles := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Roles)), func(r string) bool { return slices.Contains(last, r) })
 	roles = append(roles, last...)
-	fmt.Fprint(w, "\ncost\tcores\tMB\tstored per byte\tbusiest loop\n")
+	fmt.Fprint(w, "\ncost\tcores\tMB\tstored per byte\tbusiest loop\twaiting for a core\n")
 	for _, role := range roles {
 		f := c.Roles[role]
-		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte, f.BusiestLoop)
+		fmt.Fprintf(w, "  %s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\n", role, f.CPUCores, f.RSSMB, f.StoredBytesPerByte, f.BusiestLoop, f.QueuedCores)
 	}
 	if c.KeptBytesPerByte+c.CrossZoneBytesPerByte > 0 {
 		fmt.Fprint(w, "\nfor each saved byte\tkept\tacross zones\n")
