@@ -1,6 +1,6 @@
 package app
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 // A rule of each chain's own calls changes: one without a result now has one.
 func (d *Decoded) Run(host Host, in Invocation) Result {

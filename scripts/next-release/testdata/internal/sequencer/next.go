@@ -1,6 +1,6 @@
 package sequencer
 
-import "harborline.example/harborline/internal/wire"
+import "harborline.example/harborline/internal/protocol/wire"
 
 func (r *readiness) tick() {
 	r.tickBefore()

@@ -3,7 +3,7 @@ package wire
 import (
 	"reflect"
 
-	"harborline.example/harborline/internal/codec"
+	"harborline.example/harborline/internal/base/codec"
 )
 
 const NewestRules = NewestRulesBefore + 1

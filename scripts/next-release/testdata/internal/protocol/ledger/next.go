@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"harborline.example/harborline/internal/codec"
-	"harborline.example/harborline/internal/sig"
-	"harborline.example/harborline/internal/wire"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Sequencers store the state in a new format, but only once the log has switched, so that they can go back until then.
