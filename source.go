@@ -38,7 +38,7 @@ import "embed"
 //go:embed internal/base/steps/*[^t].go
 //go:embed internal/base/system/*[^t].go
 //go:embed internal/base/textfile/*[^t].go
-//go:embed internal/base/timing/*[^t].go
+//go:embed internal/base/timing/*[^t].go internal/base/timing/*[^s]t.go
 //go:embed internal/base/tomlfile/*[^t].go
 //go:embed internal/core/disklog/*[^t].go internal/core/disklog/*[^s]t.go
 //go:embed internal/core/fitness/*[^t].go internal/core/fitness/*[^s]t.go

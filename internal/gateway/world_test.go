@@ -78,6 +78,12 @@ func startWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 	t.Helper()
 	shape := sim.SmallShape
 	shape.Gateways = 2
+	return startShaped(t, shape, func(*sim.Node) {}, edits...)
+}
+
+// startShaped has each node equipped before it starts.
+func startShaped(t *testing.T, shape sim.Shape, equip func(*sim.Node), edits ...func(*wire.Genesis)) *world {
+	t.Helper()
 	network := sim.NewNetwork(shape, append(edits, func(g *wire.Genesis) {
 		for i := range g.Chains {
 			g.Chains[i].App, g.Chains[i].AppVersion = "counting", 1
@@ -95,7 +101,9 @@ func startWorld(t *testing.T, edits ...func(*wire.Genesis)) *world {
 		},
 	}
 	for _, id := range network.Nodes() {
-		require.NoError(t, w.Add(id, starts[id.Role]).Start())
+		n := w.Add(id, starts[id.Role])
+		equip(n)
+		require.NoError(t, n.Start())
 	}
 	w.awaitReady()
 	return w

@@ -39,6 +39,7 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/storage/feeding"
 	"harborline.example/harborline/internal/storage/packing"
 )
 
@@ -64,6 +65,7 @@ type Node struct {
 	follower *follower.Follower
 	fetcher  *retrieval.Fetcher
 	packs    *packing.Core // or nil
+	feeder   *feeding.Feeder
 	metrics  *metrics
 	pairs    *sig.Pairs
 
@@ -107,6 +109,7 @@ func Start(cfg node.Config) (node.Core, error) {
 		cfg: cfg, pairs: cfg.Network.Sequencers().Meet(sig.NewPairs(cfg.Key)), metrics: newMetrics(cfg.Metrics), fetcher: retrieval.NewFetcher(cfg),
 	}
 	n.group, n.position = cfg.Network.Position(cfg.Self.Index)
+	n.feeder = feeding.New(cfg, n.position)
 	n.enoughShards = cfg.Network.FirstThresholds(n.group).Shards()
 	n.intake, n.repairs.gained, n.repairs.paid = newIntake(), cfg.Now(), cfg.Now()
 	n.server.queued = map[wire.NodeID]int{}
@@ -209,6 +212,8 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Store:
 		n.store(from, m)
+	case *wire.PassedShards:
+		n.feeder.Passed(from, m)
 	case *wire.AskShards:
 		n.serve(&read{from: from, ask: m})
 	case *wire.Shards:

@@ -138,6 +138,8 @@ type Env interface {
 	// Congested reports whether the way to a far peer has lately lost so many packets that its line must be full. A peer
 	// can make it seem so.
 	Congested(peer wire.NodeID) bool
+	// ZoneOf is the zone that a peer has named on its link, if any. A peer can name any, so only costs may depend on it.
+	ZoneOf(peer wire.NodeID) string
 	// After schedules an event.
 	After(d time.Duration, event func()) Timer
 	// Work runs work beside the events, for what may block, and then done as an event. Works

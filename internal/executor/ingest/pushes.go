@@ -11,23 +11,26 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// maxPushedBytes bounds one gateway's pushes that wait for their slot. Further ones are dropped, since the older ones
+// maxPushedBytes bounds one sender's pushes that wait for their slot. Further ones are dropped, since the older ones
 // are needed first. Each counts pushOverhead besides its length.
 const (
 	maxPushedBytes = 32 << 20
 	pushOverhead   = 512
 )
 
-// pushName includes the gateway, so one that lies spoils only its own sections.
+// pushName includes the gateway, so one that lies spoils only its own sections. A storage node may name any gateway, but a
+// gateway's own push goes before one that is fed.
 type pushName struct {
 	root    sig.Hash
 	length  uint32
 	coding  wire.Coding // under another, a root proves nothing
 	gateway uint8
+	fed     bool
 }
 
 type push struct {
 	name    pushName
+	from    wire.NodeID
 	body    *body // nil once it has left the cache
 	arrived time.Time
 	// A resend can make two batches with the same section. Those of one name form a queue, oldest first.
@@ -39,7 +42,7 @@ type pushes struct {
 	byName map[pushName]*push
 	byAge  []*push // some have left
 	early  []*push // to be checked ahead; some have left
-	bytes  [wire.MaxMembers]int
+	bytes  map[wire.NodeID]int
 	last   time.Time
 	// allEarly is for a seat of a shared executor, whose small checks are batched with those of other chains.
 	allEarly bool
@@ -51,19 +54,19 @@ type pushes struct {
 func newPushes(family metric.Family) pushes {
 	return pushes{
 		byName:  map[pushName]*push{},
+		bytes:   map[wire.NodeID]int{},
 		held:    family.Gauge("hint_bytes", "Pushed sections that wait for their slot."),
 		dropped: family.Counter("pushes_dropped", "Pushes that did not fit, were repeated or were never ordered."),
 	}
 }
 
-func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.Time) {
-	if len(m.Section) == 0 || c.bytes[gateway]+len(m.Section) > maxPushedBytes {
+func (c *pushes) add(from wire.NodeID, name pushName, m *wire.Push, now time.Time) {
+	if len(m.Section) == 0 || c.bytes[from]+len(m.Section) > maxPushedBytes {
 		c.dropped.Inc()
 		return
 	}
-	name := pushName{m.Root, uint32(len(m.Section)), coding, gateway}
-	b := &body{data: m.Section, digests: wire.SectionDigests{Root: m.Root}, pushed: true, coding: coding, guess: int(min(m.Entries, name.length))}
-	p := &push{name: name, body: b, arrived: now}
+	b := &body{data: m.Section, digests: wire.SectionDigests{Root: m.Root}, pushed: true, coding: name.coding, guess: int(min(m.Entries, name.length))}
+	p := &push{name: name, from: from, body: b, arrived: now}
 	if oldest := c.byName[name]; oldest != nil {
 		oldest.last.next = p
 		oldest.last = p
@@ -75,21 +78,27 @@ func (c *pushes) add(gateway uint8, coding wire.Coding, m *wire.Push, now time.T
 	if m.Large() || c.allEarly {
 		c.early = append(c.early, p)
 	}
-	c.bytes[gateway] += len(m.Section) + pushOverhead
+	c.bytes[from] += len(m.Section) + pushOverhead
 	c.held.Add(float64(len(m.Section)))
 }
 
 // take removes a push that claims to be an ordered section, and returns its body or nil.
 func (c *pushes) take(gateway uint8, coding wire.Coding, ref wire.SectionRef) *body {
-	return c.remove(pushName{ref.Root, ref.Length, coding, gateway})
+	return c.remove(c.best(pushName{ref.Root, ref.Length, coding, gateway, false}))
 }
 
 // peek is take, but leaves the push for its final slot.
 func (c *pushes) peek(name pushName) *body {
-	if p := c.byName[name]; p != nil {
+	if p := c.byName[c.best(name)]; p != nil {
 		return p.body
 	}
 	return nil
+}
+
+// best turns the name of a direct push into that of a fed one, if there is no direct one.
+func (c *pushes) best(direct pushName) pushName {
+	direct.fed = c.byName[direct] == nil
+	return direct
 }
 
 // remove takes out the oldest push of a name.
@@ -103,7 +112,7 @@ func (c *pushes) remove(name pushName) *body {
 	} else {
 		c.byName[name], p.next.last = p.next, p.last
 	}
-	c.bytes[name.gateway] -= int(name.length) + pushOverhead
+	c.bytes[p.from] -= int(name.length) + pushOverhead
 	c.held.Sub(float64(name.length))
 	b := p.body
 	p.body = nil

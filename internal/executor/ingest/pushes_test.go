@@ -16,7 +16,8 @@ func TestPushesOfManyGatewaysAreCheckedAheadTogether(t *testing.T) {
 	in := &Inbox{pushes: newPushes(metric.Of(prometheus.NewRegistry(), "executor")), checker: checker{grain: usualGrain}}
 	for gateway, started := range []int{0, 0, 3, 3, 3, 6, 6} {
 		push := &wire.Push{Root: sig.Hash{1}, Entries: cheapGroup/3 + 1, Section: make([]byte, 4096)}
-		in.pushes.add(uint8(gateway), wire.Coding{}, push, time.Time{})
+		from := wire.NodeID{Role: wire.RoleGateway, Index: uint8(gateway)}
+		in.pushes.add(from, pushName{root: push.Root, length: 4096, gateway: from.Index}, push, time.Time{})
 		in.checkAhead(Thrifty)
 		require.Len(t, in.checker.waiting, started)
 	}

@@ -251,8 +251,9 @@ func (s *seat) Clocks() node.Clocks { return node.Clocks{Wall: s.Now()} }
 
 func (s *seat) RoundTrip(peer wire.NodeID) time.Duration { return s.trips.to(peer) }
 
-// Congested is for gateways.
+// Congested and ZoneOf are for gateways and storage nodes.
 func (*seat) Congested(wire.NodeID) bool { return false }
+func (*seat) ZoneOf(wire.NodeID) string  { return "" }
 
 func (s *seat) Send(m wire.Message, to ...wire.NodeID)     { s.record(m, to, false) }
 func (s *seat) SendLazy(m wire.Message, to ...wire.NodeID) { s.record(m, to, true) }

@@ -69,7 +69,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, metrics *prometheus.
 	atStart := *folder
 	atStart.Network = folder.Network.Clone()
 	h, err := host.Start(transport.Config{
-		Network: folder.Network, Self: self, Key: folder.Key, Listener: listener, Log: log, Metrics: metrics,
+		Network: folder.Network, Self: self, Key: folder.Key, Zone: folder.Settings.Zone, Listener: listener, Log: log, Metrics: metrics,
 	}, layout.DataDir(dir), role.Start)
 	if errors.Is(err, wire.ErrNewEra) {
 		return conclude(folder, log, err)

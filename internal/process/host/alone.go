@@ -23,6 +23,7 @@ type links interface {
 	Outdated(wire.NodeID) bool
 	RoundTrip(wire.NodeID) time.Duration
 	Congested(wire.NodeID, time.Time) bool
+	ZoneOf(wire.NodeID) string
 	Close() error
 }
 
@@ -46,6 +47,7 @@ func (noLinks) Connected() bool                                                 
 func (noLinks) Outdated(wire.NodeID) bool                                         { return false }
 func (noLinks) RoundTrip(wire.NodeID) time.Duration                               { return 0 }
 func (noLinks) Congested(wire.NodeID, time.Time) bool                             { return false }
+func (noLinks) ZoneOf(wire.NodeID) string                                         { return "" }
 func (noLinks) Close() error                                                      { return nil }
 
 // KeepWithinMemory is the part of Govern that holds the collector to the process's memory. It returns when ctx ends.

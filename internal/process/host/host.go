@@ -253,6 +253,9 @@ func (h *Host) RoundTrip(peer wire.NodeID) time.Duration { return h.links.RoundT
 // Congested implements node.Env.
 func (h *Host) Congested(peer wire.NodeID) bool { return h.links.Congested(peer, time.Now()) }
 
+// ZoneOf implements node.Env.
+func (h *Host) ZoneOf(peer wire.NodeID) string { return h.links.ZoneOf(peer) }
+
 // Stop implements node.Env.
 func (h *Host) Stop(err error) {
 	if !h.stopped {

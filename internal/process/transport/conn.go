@@ -27,6 +27,7 @@ type conn struct {
 	listed   listing
 	greeting time.Duration // about a round trip
 	newer    bool          // the peer runs the next release
+	zone     string        // that the peer has named
 	extra    bool          // it only carries pieces for a striped link
 	release  func() bool   // stops the Transport's end from closing Go's socket
 

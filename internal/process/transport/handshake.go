@@ -15,8 +15,9 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// After the TLS handshake the dialler sends two bytes, the link's class and the newest rules that it knows. The other end returns the
-// class, with its own rules. In TLS 1.3 only such an answer shows the dialler that its own key was accepted.
+// After the TLS handshake the dialler sends a greeting: the link's class, the newest rules that it knows, and its zone after that
+// name's length. The other end returns the class, with its own rules and zone.
+// In TLS 1.3 only such an answer shows the dialler that its own key was accepted.
 
 // extraBit is set in the first byte for a connection that is added to a striped link.
 const extraBit = 0x80
@@ -109,18 +110,18 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 	})
 	config.NextProtos = append(config.NextProtos, t.olderProtocols()...)
 	c.tls = tls.Client(c, config)
-	greeting := []byte{byte(id.class), byte(t.knows())}
+	first, knows := byte(id.class), wire.Rules(0)
 	if extra {
 		c.markExtra()
-		greeting[0] |= extraBit
+		first |= extraBit
 	}
-	_, err = c.tls.Write(greeting)
+	err = t.writeGreeting(c, first)
 	if began := time.Now(); err == nil {
-		_, err = io.ReadFull(c.tls, greeting)
+		_, knows, err = c.readGreeting()
 		c.greeting = time.Since(began)
 	}
 	if err == nil {
-		err = t.meet(c, wire.Rules(greeting[1]))
+		err = t.meet(c, knows)
 	}
 	if err != nil {
 		c.abandon()
@@ -195,19 +196,35 @@ func (t *Transport) greet(c *conn) {
 }
 
 func (t *Transport) answerGreeting(c *conn) (Class, error) {
-	greeting := make([]byte, 2)
-	if _, err := io.ReadFull(c.tls, greeting); err != nil {
+	first, knows, err := c.readGreeting()
+	if err != nil {
 		return 0, err
 	}
-	class := Class(greeting[0] &^ extraBit)
+	class := Class(first &^ extraBit)
 	if class >= classes {
 		return 0, errors.New("it asks for an unknown class of link")
 	}
-	if greeting[0]&extraBit != 0 {
+	if first&extraBit != 0 {
 		c.markExtra()
 	}
-	_, err := c.tls.Write([]byte{greeting[0], byte(t.knows())})
-	return class, cmp.Or(err, t.meet(c, wire.Rules(greeting[1])))
+	return class, cmp.Or(t.writeGreeting(c, first), t.meet(c, knows))
+}
+
+func (t *Transport) writeGreeting(c *conn, first byte) error {
+	_, err := c.tls.Write(append([]byte{first, byte(t.knows()), byte(len(t.Zone))}, t.Zone...))
+	return err
+}
+
+// readGreeting notes the peer's zone.
+func (c *conn) readGreeting() (first byte, knows wire.Rules, _ error) {
+	var head [3]byte
+	if _, err := io.ReadFull(c.tls, head[:]); err != nil {
+		return 0, 0, err
+	}
+	zone := make([]byte, head[2])
+	_, err := io.ReadFull(c.tls, zone)
+	c.zone = string(zone)
+	return head[0], wire.Rules(head[1]), err
 }
 
 func (c *conn) markExtra() { c.extra, c.frames.limit = true, stripe.MaxPieceBytes }

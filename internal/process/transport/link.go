@@ -41,6 +41,7 @@ type link struct {
 	dialled, accepted *conn
 	newest            *conn // one of those, or nil if there is neither
 	roundTrip         time.Duration
+	zone              string
 
 	account *account // the peer's
 	weight  int      // as of the last check
@@ -262,7 +263,7 @@ func (l *link) adopt(c *conn, place **conn) {
 	*place, l.newest = c, c
 	// The pause keeps a peer that accepts connections only to end them from costing handshakes without end.
 	l.failures, l.redialAt = 0, time.Now().Add(redial.Least)
-	l.roundTrip = c.greeting
+	l.roundTrip, l.zone = c.greeting, c.zone
 	l.endAttempt(nil)
 	l.check(c, time.Now())
 	l.prepare(time.Now())

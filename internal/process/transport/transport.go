@@ -48,6 +48,7 @@ type Config struct {
 	Network  *wire.Network
 	Self     wire.NodeID // with node.SharedSelf, the Loop must be a SharedLoop
 	Key      *sig.Key
+	Zone     string // or empty
 	Listener net.Listener
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
@@ -192,6 +193,14 @@ func (t *Transport) RoundTrip(peer wire.NodeID) time.Duration {
 		return l.roundTrip
 	}
 	return 0
+}
+
+// ZoneOf is that of node.Env.
+func (t *Transport) ZoneOf(peer wire.NodeID) string {
+	if l := t.links[linkID{t.peerOf(peer), Prompt}]; l != nil {
+		return l.zone
+	}
+	return ""
 }
 
 // Connected reports whether each link has been dialled once, with or without success.

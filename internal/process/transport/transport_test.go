@@ -63,7 +63,7 @@ func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listen
 	var err error
 	e.Host, err = host.Start(transport.Config{
 		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler),
-		Metrics: e.metrics,
+		Metrics: e.metrics, Zone: "of-" + self.Role.String(),
 	}, t.TempDir(), func(node.Config) (node.Core, error) {
 		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			select {
@@ -204,6 +204,15 @@ func TestALinkServesBothDirectionsAndEveryClass(t *testing.T) {
 		to.sendTo(sender, &wire.Tip{Request: i})
 		require.Equal(t, delivery{receiver, &wire.Tip{Request: i}}, <-from.inbox)
 	}
+}
+
+func TestBothEndsOfALinkLearnTheOthersZone(t *testing.T) {
+	from, to := pair(t)
+	zones := make(chan string, 1)
+	from.Post(func() { zones <- from.ZoneOf(receiver) })
+	require.Equal(t, "of-"+receiver.Role.String(), <-zones)
+	to.Post(func() { zones <- to.ZoneOf(sender) })
+	require.Equal(t, "of-"+sender.Role.String(), <-zones)
 }
 
 func TestARefusedKeyPausesBetweenItsHandshakes(t *testing.T) {

@@ -88,7 +88,7 @@ func (c codeword) shard(index int) wire.Shard {
 func (c codeword) kept(coding wire.Coding, node uint8) []wire.IndexedShard {
 	kept := make([]wire.IndexedShard, Kept(coding))
 	for nth := range kept {
-		index := keptIndex(coding, node, nth)
+		index := KeptIndex(coding, node, nth)
 		kept[nth] = wire.IndexedShard{Index: index, Shard: c.shard(int(index))}
 		kept[nth].Data = slices.Clone(kept[nth].Data)
 	}
@@ -229,7 +229,7 @@ func Seal(header *wire.BatchHeader, sections []Section) []wire.Store {
 		}
 	}
 	for node := range stores {
-		copy(stores[node].Shards[len(sections):], stores[keptIndex(header.Coding, uint8(node), 1)].Shards)
+		copy(stores[node].Shards[len(sections):], stores[KeptIndex(header.Coding, uint8(node), 1)].Shards)
 	}
 	return stores
 }

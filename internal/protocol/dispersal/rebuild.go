@@ -91,10 +91,10 @@ func (r *Rebuilt) tryBare(coding wire.Coding, ref wire.SectionRef, shards []wire
 	}
 }
 
-// decode returns the bytes that the first Needed distinct shards give, if they pass the recoding check. It then
-// lends valid their codeword.
-func decode(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, valid func(codeword)) []byte {
-	size, needed := ShardBytes(coding, ref.Length), int(coding.Needed)
+// Guess returns the bytes that the first Needed distinct shards give, or nil if there are fewer. Nothing is checked, so only a hint may
+// come of it. It uses the room of scratch if that is enough.
+func Guess(scratch []byte, coding wire.Coding, length uint32, shards []wire.IndexedShard) []byte {
+	size, needed := ShardBytes(coding, length), int(coding.Needed)
 	known, count := make([][]byte, coding.Shards), 0
 	for _, s := range shards {
 		if count < needed && s.Index < coding.Shards && len(s.Data) == size && known[s.Index] == nil {
@@ -105,13 +105,21 @@ func decode(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard,
 	if count < needed || size == 0 {
 		return nil
 	}
-	padded := make([]byte, needed*size)
+	padded := slices.Grow(scratch[:0], needed*size)[:needed*size]
 	for i := range needed {
 		room := padded[i*size:][:size:size]
 		known[i] = room[:copy(room, known[i])] // an empty one is missing, and is decoded in place
 	}
 	must(encoder(coding).ReconstructData(known))
-	section := padded[:ref.Length:ref.Length]
+	return padded[:length]
+}
+
+// decode is Guess for bytes that pass the recoding check. It then lends valid their codeword.
+func decode(coding wire.Coding, ref wire.SectionRef, shards []wire.IndexedShard, valid func(codeword)) []byte {
+	section := slices.Clip(Guess(nil, coding, ref.Length, shards))
+	if section == nil {
+		return nil
+	}
 	c := coders.Get().(*coder)
 	defer c.release()
 	word := c.encode(coding, section, &c.spare)

@@ -14,7 +14,15 @@ func Kept(coding wire.Coding) int {
 	return 1
 }
 
-// keptIndex is the index of a node's first or second shard.
-func keptIndex(coding wire.Coding, node uint8, nth int) uint8 {
+// KeptIndex is the index of a node's first or second shard.
+func KeptIndex(coding wire.Coding, node uint8, nth int) uint8 {
 	return uint8((int(node) + nth) % int(coding.Shards))
+}
+
+// AppendHeld appends a node's shards of a section, without their proofs. data gives the one at an index of that node's Store.
+func AppendHeld(shards []wire.IndexedShard, h *wire.BatchHeader, section int, node uint8, data func(int) []byte) []wire.IndexedShard {
+	for nth := range Kept(h.Coding) {
+		shards = append(shards, wire.IndexedShard{Index: KeptIndex(h.Coding, node, nth), Shard: wire.Shard{Data: data(nth*len(h.Sections) + section)}})
+	}
+	return shards
 }

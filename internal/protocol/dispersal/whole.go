@@ -89,7 +89,7 @@ func AppendOwn(own []wire.IndexedShard, store *wire.Store, section int, index ui
 		return appendCoded(own, coding, ref, index, sent.Data)
 	}
 	for nth := range Kept(coding) {
-		shard := wire.IndexedShard{Index: keptIndex(coding, index, nth), Shard: store.Shards[nth*len(refs)+section]}
+		shard := wire.IndexedShard{Index: KeptIndex(coding, index, nth), Shard: store.Shards[nth*len(refs)+section]}
 		if own = append(own, shard); !CheckShard(coding, ref, shard.Index, shard.Shard) {
 			return nil, false
 		}

@@ -14,11 +14,20 @@ type Push struct {
 	Entries     uint32 // tells how long checking takes
 	Provisional bool   // asks this executor for provisional results
 	Section     []byte
+	Gateway     uint8 // whose batch it is, if a feeder sends it
 }
 
 // NewPush returns the push of a section with so many entries.
 func NewPush(ref SectionRef, entries int, section []byte) *Push {
 	return &Push{Root: ref.Root, Entries: uint32(entries), Section: section}
+}
+
+// Origin is the gateway whose batch a push is of, by its sender's word. Only gateways and feeders push.
+func (p *Push) Origin(from NodeID) (gateway uint8, ok bool) {
+	if from.Role == RoleGateway {
+		return from.Index, true
+	}
+	return p.Gateway, from.Role == RoleStorage
 }
 
 // Large reports whether a section is worth waking an executor for, so that it is checked before its slot comes. Other
@@ -173,6 +182,7 @@ func (p *Push) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Entries)
 	c.Bool(&p.Provisional)
 	c.Bytes(&p.Section, MaxBatchBytes)
+	codec.Uint(c, &p.Gateway)
 }
 
 // Code implements codec.Value.

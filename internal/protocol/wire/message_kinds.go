@@ -18,13 +18,13 @@ var constructors, kindOf = index(
 	// Storage nodes and their users.
 	conversation{20, 34, kinds{
 		20: of[Store], 21: of[Receipt], 22: of[StoreRefused], 23: of[AskShards], 24: of[Shards], 25: of[Holdings],
-		26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness], 31: of[Rush],
+		26: of[AskOpen], 27: of[OpenBatches], 29: of[AskFitness], 30: of[Fitness], 31: of[Rush], 32: of[PassedShards],
 	}},
 	// Gateways and executors.
 	conversation{35, 59, kinds{
 		35: of[IDsFull], 37: of[AskVersions], 38: of[Versions], 39: of[TakeOver], 40: of[Push],
 		41: of[Results], 42: of[AskOutcomes], 43: of[Unresolved], 44: of[AskReads], 45: of[Answers], 46: of[AskRoots],
-		47: of[Roots],
+		47: of[Roots], 48: of[Unfed],
 	}},
 	// Sequencers, among themselves and with the other roles before they vote.
 	conversation{60, 79, kinds{

@@ -22,6 +22,7 @@ type IndexedShard struct {
 type Store struct {
 	Header BatchHeader
 	Shards []Shard
+	Feed   *Feed // or nil
 }
 
 // Receipt answers Store once the shards are on disk. Where nodes are far apart it also goes to a near sequencer.
@@ -218,6 +219,7 @@ func (s *IndexedShard) Code(c *codec.Coder) {
 func (s *Store) Code(c *codec.Coder) {
 	s.Header.Code(c)
 	codec.List(c, &s.Shards, 2*MaxChains)
+	codec.Optional(c, &s.Feed)
 }
 
 // Code implements codec.Value.

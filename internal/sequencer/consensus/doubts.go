@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -12,51 +13,27 @@ import (
 //
 // Any sequencer's word is enough, since a proof could be late with only the voters that a quorum needs. A sequencer that
 // lies can so take the gain of hints away, and no more.
-const (
-	leastDoubt, mostDoubt = 250 * time.Millisecond, 64 * time.Second
-	// A doubt halves after forgiveDoubt times its length without a relapse.
-	forgiveDoubt = 8
-)
-
 type doubts struct {
-	of   map[wire.Hinter]doubt
-	all  doubt
+	of   map[wire.Hinter]timing.Doubt
+	all  timing.Doubt
 	last wire.Hinter // to fall into doubt
-}
-
-type doubt struct {
-	until  time.Time
-	length time.Duration
 }
 
 func (d *doubts) miss(from wire.Hinter, now time.Time) {
 	if d.of == nil {
-		d.of, d.last = map[wire.Hinter]doubt{}, from
+		d.of, d.last = map[wire.Hinter]timing.Doubt{}, from
 	}
-	if d.of[from].covers(now) {
+	if d.of[from].Covers(now) {
 		return
 	}
-	if d.of[from] = d.of[from].relapse(now); from != d.last && !d.all.covers(now) {
-		d.all = d.all.relapse(now)
+	if d.of[from] = d.of[from].Relapse(now); from != d.last && !d.all.Covers(now) {
+		d.all = d.all.Relapse(now)
 	}
 	d.last = from
 }
 
-func (d doubt) relapse(now time.Time) doubt {
-	for quiet := now.Sub(d.until); d.length >= leastDoubt && quiet >= forgiveDoubt*d.length; d.length /= 2 {
-		quiet -= forgiveDoubt * d.length
-	}
-	length := min(max(2*d.length, leastDoubt), mostDoubt)
-	return doubt{now.Add(length), length}
-}
-
-func (d doubt) covers(moment time.Time) bool {
-	left := d.until.Sub(moment)
-	return left > 0 && left <= d.length
-}
-
 // knownAt reports whether the last doubt of a hinter covers a moment.
-func (d *doubts) knownAt(from wire.Hinter, moment time.Time) bool { return d.of[from].covers(moment) }
+func (d *doubts) knownAt(from wire.Hinter, moment time.Time) bool { return d.of[from].Covers(moment) }
 
 // proofTime is how long a proof may take after its hint was proposed.
 func (p *pacemaker) proofTime() time.Duration { return p.interval()*3/2 + 2*p.leaders.reach }
@@ -64,7 +41,7 @@ func (p *pacemaker) proofTime() time.Duration { return p.interval()*3/2 + 2*p.le
 // TakesHint reports whether this node may propose what has no proof yet. Close together, a report's second signature comes with its first.
 func (e *Engine) TakesHint(from wire.Hinter, came time.Time) bool {
 	p, now := &e.pace, e.cfg.Now()
-	return (from.Chain == 0 || p.wide()) && !p.thrifty() && !p.wary() && !p.doubts.knownAt(from, now) && !p.doubts.all.covers(now) &&
+	return (from.Chain == 0 || p.wide()) && !p.thrifty() && !p.wary() && !p.doubts.knownAt(from, now) && !p.doubts.all.Covers(now) &&
 		now.Sub(came) < p.proofTime()
 }
 

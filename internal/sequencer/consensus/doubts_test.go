@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -14,20 +15,20 @@ func TestDoubtDoublesWithEachRelapseAndFades(t *testing.T) {
 	liar := wire.Hinter{Gateway: 1}
 	now := time.Unix(1e9, 0)
 	missAfter := func(quiet time.Duration) time.Duration {
-		now = latest(now, d.of[liar].until).Add(quiet)
+		now = latest(now, d.of[liar].Until).Add(quiet)
 		require.False(t, d.knownAt(liar, now))
 		d.miss(liar, now)
 		d.miss(liar, now) // every voter tells of it
 		require.True(t, d.knownAt(liar, now))
-		require.False(t, d.knownAt(wire.Hinter{}, now) || d.all.covers(now))
-		return d.of[liar].until.Sub(now)
+		require.False(t, d.knownAt(wire.Hinter{}, now) || d.all.Covers(now))
+		return d.of[liar].Until.Sub(now)
 	}
-	for length := leastDoubt; length < mostDoubt; length *= 2 {
+	for length := timing.LeastDoubt; length < timing.MostDoubt; length *= 2 {
 		require.Equal(t, length, missAfter(time.Second))
 	}
-	require.Equal(t, mostDoubt, missAfter(time.Minute))
-	require.Equal(t, leastDoubt, missAfter(time.Hour))
-	require.Equal(t, leastDoubt, missAfter(forgiveDoubt*leastDoubt), "a rare hiccup costs little")
+	require.Equal(t, timing.MostDoubt, missAfter(time.Minute))
+	require.Equal(t, timing.LeastDoubt, missAfter(time.Hour))
+	require.Equal(t, timing.LeastDoubt, missAfter(timing.ForgiveDoubt*timing.LeastDoubt), "a rare hiccup costs little")
 }
 
 func TestLiarsWhoTakeTurnsCostNoMoreThanOne(t *testing.T) {
@@ -35,7 +36,7 @@ func TestLiarsWhoTakeTurnsCostNoMoreThanOne(t *testing.T) {
 	began := time.Unix(1e9, 0)
 	misses := 0
 	for now := began; now.Sub(began) < 5*time.Minute; now = now.Add(100 * time.Millisecond) {
-		if liar := (wire.Hinter{Chain: wire.ChainID(1 + misses%40)}); !d.knownAt(liar, now) && !d.all.covers(now) {
+		if liar := (wire.Hinter{Chain: wire.ChainID(1 + misses%40)}); !d.knownAt(liar, now) && !d.all.Covers(now) {
 			d.miss(liar, now)
 			misses++
 		}

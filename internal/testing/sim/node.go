@@ -277,6 +277,13 @@ func (l *life) Congested(peer wire.NodeID) bool {
 	return l.node.Congested != nil && l.node.Congested(peer)
 }
 
+func (l *life) ZoneOf(peer wire.NodeID) string {
+	if holders := l.node.world.seats[peer]; len(holders) > 0 {
+		return holders[len(holders)-1].Zone
+	}
+	return ""
+}
+
 func (l *life) Send(m wire.Message, to ...wire.NodeID) {
 	if !l.over() {
 		l.node.Send(m, to...)

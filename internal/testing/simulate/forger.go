@@ -42,7 +42,8 @@ func (r *run) forger(seat wire.NodeID) {
 			case *wire.AskOutcomes:
 				f.answer(from, m)
 			case *wire.Push:
-				f.sections[dispersal.SectionRoot(r.registry.CodingFor(from.Index), m.Section)] = m.Section
+				gateway, _ := m.Origin(from)
+				f.sections[dispersal.SectionRoot(r.registry.CodingFor(gateway), m.Section)] = m.Section
 			}
 		}), nil
 	}})

@@ -214,6 +214,9 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		m.Key = r.successors[r.Network.Member(id).Key]
 	}
 	m.Archiving.SegmentBytes = segmentBytes
+	if hasThreeZones(r.result.Seed) || r.result.Seed%2 == 0 {
+		m.Zone = fmt.Sprint(id.Index % zones)
+	}
 	r.packs.equip(m)
 	r.machines, r.byNode[m.Node] = append(r.machines, m), m
 	if l == nil {

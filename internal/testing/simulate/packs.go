@@ -81,9 +81,6 @@ func (p *packing) equip(m *machine) {
 	if p == nil || m.ID.Role != wire.RoleStorage {
 		return
 	}
-	if p.result.Seed%2 == 0 {
-		m.Zone = fmt.Sprint(m.ID.Index % zones)
-	}
 	if m.Archiving.Packing, m.Archiving.SegmentBytes = p.settings, segmentBytes/8; p.archives {
 		m.Archiving.Archive = sim.NewArchive()
 	}
