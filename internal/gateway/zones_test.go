@@ -154,3 +154,24 @@ func TestAStorageNodeCannotSpoilDirectPushes(t *testing.T) {
 	z.load(time.Second / 2)
 	require.Zero(t, z.fetches)
 }
+
+func TestFollowersTakeTheirSlotsFromTheirOwnZoneWhileItServesThem(t *testing.T) {
+	z := newZoned(t, 4, 2)
+	crossing, mute := 0, ""
+	z.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.ProvenSlice); ok && from.Zone == mute {
+			return nil
+		} else if ok && from.Zone != to.Zone {
+			crossing++
+		}
+		return m
+	}
+	z.load(3 * time.Second)
+	require.Positive(t, crossing)
+	crossing = 0
+	z.load(time.Second / 2)
+	require.Zero(t, crossing)
+	mute = "0"
+	z.load(2 * time.Second)
+	require.Positive(t, crossing)
+}

@@ -79,6 +79,9 @@ func (f *Follower) goesNearer(now time.Time) bool {
 		}
 	}
 	if len(nearer) == 0 {
+		nearer = f.betterInZone(now)
+	}
+	if len(nearer) == 0 {
 		f.lookPause /= 2
 		return false
 	}
@@ -87,4 +90,17 @@ func (f *Follower) goesNearer(now time.Time) bool {
 		min(2*max(f.lookPause, leastLookPause), mostLookPause)
 	f.subscribe()
 	return true
+}
+
+// betterInZone lists the sequencers of the follower's zone if its source is in another, since bytes between zones cost money. They
+// must have voted for the last slot, and not have been left lately.
+func (f *Follower) betterInZone(now time.Time) (better []int) {
+	if theirs := f.cfg.ZoneOf; f.cfg.Zone != "" && !f.Wide() && theirs(f.Source()) != f.cfg.Zone {
+		for i, id := range f.cfg.Network.Sequencers().Nodes {
+			if theirs(id) == f.cfg.Zone && f.voters.Has(id.Index) && !f.Skips(id) && now.Sub(f.left[i]).Abs() >= shunFor {
+				better = append(better, i)
+			}
+		}
+	}
+	return better
 }
