@@ -4,8 +4,9 @@ import "time"
 
 // The bounds of a Doubt's length. It halves after ForgiveDoubt times its length without a relapse.
 const (
-	LeastDoubt, MostDoubt = 250 * time.Millisecond, 64 * time.Second
-	ForgiveDoubt          = 8
+	LeastDoubt   = 250 * time.Millisecond
+	MostDoubt    = 64 * time.Second
+	ForgiveDoubt = 8
 )
 
 // Doubt is a time in which a short cut that has failed is not taken. It doubles with each relapse, so one that keeps failing costs
