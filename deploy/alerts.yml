@@ -13,9 +13,9 @@ groups:
 
       - alert: QuorumLost
         expr: >
-          avg by (role, group) (up{job="harborline",role=~"sequencer|storage"}) < 0.667
+          sum by (role, group) (up{job="harborline",role=~"sequencer|storage"}) < max by (role, group) (harborline_quorum)
           or avg by (role, chain) (up{job="harborline",role="executor"}) <= 0.5
-          or max by (role) (up{job="harborline",role="gateway"}) == 0
+          or max by (role, group) (up{job="harborline",role!="executor"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

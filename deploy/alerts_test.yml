@@ -23,9 +23,21 @@ tests:
       - {series: 'up{job="harborline",role="storage",group="0",instance="storage:2"}', values: 1x41}
       - {series: 'up{job="harborline",role="storage",group="1",instance="storage:1"}', values: 1x41}
       - {series: 'up{job="harborline",role="storage",group="1",instance="storage:3"}', values: 1x41}
+      - {series: 'harborline_quorum{role="storage",group="0",instance="storage:2"}', values: 2x41}
+      - {series: 'harborline_quorum{role="storage",group="1",instance="storage:3"}', values: 2x41}
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="QuorumLost"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",group="0",alertstate="firing"})', exp_samples: [{value: 1}]}
+  # A network in three zones has its quorum with a third of the nodes down. Later the rest go too, and nobody reports the quorum.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="harborline",role="sequencer",instance="sequencer:0"}', values: 0x41}
+      - {series: 'up{job="harborline",role="sequencer",instance="sequencer:1"}', values: 1x20 0x20}
+      - {series: 'up{job="harborline",role="sequencer",instance="sequencer:2"}', values: 1x20 0x20}
+      - {series: 'harborline_quorum{role="sequencer",instance="sequencer:1"}', values: 2x20 stale}
+    promql_expr_test:
+      - {eval_time: 20m, expr: 'ALERTS{alertname="QuorumLost"}'}
+      - {eval_time: 40m, expr: 'count(ALERTS{alertname="QuorumLost",alertstate="firing"})', exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
       - {series: 'harborline_ready{instance="storage:0"}', values: 1x20 0x20}

@@ -110,6 +110,12 @@ func observeNode(metrics prometheus.Registerer, folder *layout.Folder) {
 	gauge("storage_shards_needed", "Shards that rebuild a new batch.", func() float64 {
 		return float64(folder.Network.Group(group).Shards())
 	})
+	gauge("quorum", "Nodes that the sequencers need to work; at a storage node, those that its group needs.", func() float64 {
+		if folder.Self.Role == wire.RoleStorage {
+			return float64(folder.Network.Group(group).Quorum)
+		}
+		return float64(folder.Network.Sequencers().Quorum)
+	})
 }
 
 func observeReadiness(metrics prometheus.Registerer, ready func() bool) {

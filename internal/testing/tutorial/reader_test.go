@@ -23,7 +23,7 @@ const patience = 5 * time.Minute
 
 var (
 	fenced    = regexp.MustCompile("(?ms)^([^\n]*)\n\n```([a-z]+) ?([a-z]*) ?([a-z]*)\n(.*?)^```")
-	saysReady = regexp.MustCompile(`(is|are) ready`)
+	saysReady = regexp.MustCompile(`(is|are) ready|Listening on`)
 	root, _   = filepath.Abs("../../..")
 	fileName  = regexp.MustCompile("`([^`]+)`:$")
 )
@@ -117,7 +117,7 @@ func (r *reader) follow(page, way string) {
 				r.t.Log("grpcurl is not installed, so its example is left out")
 			}
 		default:
-			require.Contains(r.t, []string{"archive", "clone"}, mode)
+			require.Contains(r.t, []string{"archive", "clone", "server"}, mode)
 		}
 		rest = rest[at[1]:]
 	}
