@@ -30,6 +30,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Taking back lost slots, and other tests on real processes](bugs/lost-slots-taken-back.md)
 - [What a node's return costs](returns.md)
 - [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), and [trains at the peak](trains-at-peak.md)
+- [Where the time goes](where-the-time-goes.md), at the peak
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
 - [A brief in place of the overview](briefs.md)

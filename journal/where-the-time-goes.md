@@ -1,0 +1,63 @@
+# Where the time goes
+
+The main job is `workloads/peak.toml` at full size: 143 processes and the generator on one machine of 32 vCPUs (AMD EPYC, one virtual disk). The number that counts is the bundles' p99.
+Each table is from one run of `harborline-bench run --profile steps`, with 2 s of warming up and 6 s of load, of which the last 4 s are traced. The benchmark's page defines the columns.
+
+## The limit
+
+| part | ms | how it is counted |
+|---|---|---|
+| the way | 6 | A bundle with a deciding leg needs 13 messages and 2 syncs in a row. On this machine when idle, a message takes 0.3 ms and a sync with its round 1.2 |
+| the work of one beat | 2 | By counts times warm unit costs, the nodes need 3.3 cores for the submissions and 52 ms for each beat. That is spread over 32 cores |
+| the wait for a seal | 2.3 | The shortest beat at which that work fills 80% of the cores |
+| **all** | **10** | With the costs as measured (7 cores, and 118 ms a beat) and 70% of 30 cores, the same count gives **20** |
+
+## First table: before any change
+
+The host was calm: it kept the processors waiting for under 2 s in each run. In turn with these, 9e40df52 had 53, 81 for bundles and 34, 48 for transactions, on 14.0 to 14.5 cores.
+
+| p50, p99 in ms | thrifty trains, as by default | whole trains, forced |
+|---|---|---|
+| **bundles** | **55, 81**: 8 times the limit | **43, 68** |
+| transactions; reads | 36, 53; 20, 33 | 41, 63; 17, 33 |
+| cores; threads that wait for a core, on average | 15.4; 14.8 | 18.5; 14.9 |
+| a bundle's stages: in the client | 0.3, 3.8 | 0.3, 3.1 |
+| admission; until the seal | 0.1, 3.6; 8.9, 18.1 | 0.1, 3.4; 8.6, 18.6 |
+| until certified; until saved | 7.6, 12.8; 8.4, 19.3 | 7.5, 13.9; 15.3, 33.9 |
+| until its legs have run; until its outcome | 6.3, 28.6; 17.3, 26.8 | 4.6, 18.1; 1.9, 22.6 |
+| the ways to the gateway and back | 1.8, 8.4 | 1.6, 8.3 |
+
+Below, times are from the phase's start, for the typical batch or block and for the slowest 1%. "Spent" is the share of computing, sending, disk and waiting of the first 90% of the nodes.
+"Last" is how often the last node had lost most to each of those four.
+
+| thrifty | from | nodes | half done | 90% done | all done | spent, % | waiting for | last, % | most often last |
+|---|---|---|---|---|---|---|---|---|---|
+| seal | its time | 1 | | | 2.3, 7.0 | 89, 8, 0, 3 | | | |
+| receipts | the seal | 12 | 5.1, 10.0 | 5.9, 12.1 | 6.4, 13.4 | 18, 3, 44, 35 | shards, and the other gateways' | 15, 6, 52, 27 | none stands out |
+| certificate | the seal | 1 | | | 6.4, 12.2 | 43, 39, 0, 18 | receipts | | |
+| proposal | the seal | 1 | | | 9.4, 18.3 | 52, 8, 2, 38 | the last certificate and reports | | |
+| block checked | the proposal | 7 | 0.9, 2.5 | 1.4, 4.0 | 1.4, 4.0 | 42, 0, 0, 58 | the proposal | 41, 0, 0, 59 | sequencer 6, 30% |
+| votes, until final | the proposal | 7 | 3.7, 7.7 | 4.7, 9.5 | 4.7, 9.5 | 36, 10, 25, 29 | others' votes | 27, 13, 28, 32 | sequencer 6, 20% |
+| gateways see it | final | 4 | 1.1, 5.9 | 3.1, 10.3 | 3.1, 10.3 | 56, 30, 0, 14 | the slice | 55, 31, 0, 14 | gateway 2, 30% |
+| executors' results | final | 78 | 5.4, 9.8 | 7.1, 12.0 | 9.5, 19.0 | 25, 1, 40, 34 | the slice, and a core | 29, 1, 40, 30 | the exchange's standby, 7% |
+
+| whole | from | nodes | half done | 90% done | all done | spent, % | waiting for | last, % | most often last |
+|---|---|---|---|---|---|---|---|---|---|
+| seal | its time | 1 | | | 1.6, 6.5 | 93, 4, 0, 3 | | | |
+| receipts | the seal | 12 | 5.1, 9.4 | 5.9, 11.4 | 6.4, 12.2 | 18, 2, 47, 32 | shards, and the other gateways' | 14, 4, 63, 18 | none stands out |
+| proposal | the seal | 1 | | | 4.1, 18.1 | 36, 13, 7, 44 | the last gateway, and the train before | | |
+| batches run ahead | the proposal | 48 | 2.8, 5.7 | 4.4, 8.9 | 6.3, 13.2 | 41, 2, 10, 48 | the slice, and a core | 48, 1, 7, 44 | the busiest card chain, 10% |
+| verdicts run ahead | their proposal | 2 | 1.0, 3.2 | 1.4, 6.0 | 1.6, 6.7 | 24, 1, 18, 57 | the slice | 46, 1, 8, 44 | the exchange's standby, 41% |
+| votes on verdicts | their proposal | 7 | 1.5, 11.7 | 3.4, 14.7 | 3.4, 14.7 | 34, 17, 33, 15 | proofs | 43, 24, 23, 11 | sequencer 5, 20% |
+| batches final | the proposal | 7 | 15.3, 23.0 | 16.7, 25.0 | 16.7, 25.0 | 30, 17, 12, 41 | 2.6 later blocks, and votes | 39, 21, 10, 30 | sequencer 6, 19% |
+| gateways see it | final | 4 | 1.2, 5.6 | 2.9, 10.4 | 2.9, 10.4 | 48, 29, 0, 23 | the slice | 40, 29, 0, 31 | gateway 1, 33% |
+| executors' results | final | 78 | 4.9, 8.7 | 6.8, 11.6 | 8.7, 21.6 | 22, 2, 39, 37 | the slice, and a core | 20, 0, 50, 30 | the exchange's standby, 6% |
+
+**What it shows.**
+
+- **Mostly nodes wait for each other.** Half of the machine is idle, and yet 15 threads wait for a core on average: all executors wake at one moment. Thrifty trains spend two whole beats waiting for the next block.
+- **The long tail is short.** From 90% to the last node is 0.5 ms for receipts, and about 2 ms for executors. No node is last in more than a tenth of the large phases, so there is no slow machine, and no fault.
+  The last executor has more work (the busiest card chain), or its note came last to the one disk, which takes 80 of them at once.
+- **A whole train takes a whole beat,** so the next one waits for it (18 ms in the slowest 1%), and its results compete with the next one's run ahead. Transactions wait for verdicts that they do not need.
+- **Gateways are busy** for over 80% of the time in which their batch is stored, and when a slot reaches them.
+- **The executors' tail file is not the cause.** With and without it, thrifty trains had a p99 of 80.5 and 81.1, and of 78.1 and 82.1. On a busy host it was 210 and 197. It costs 0.1 to 0.3 cores, and stays.
