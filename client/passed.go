@@ -12,7 +12,7 @@ import (
 
 // A later call can get ahead of a request that a failed gateway may have ordered. If that gateway has not, a copy would only abort as
 // overtaken, and use up the id. So the client looks the id up first. One that is not in the log behind a saved call that keeps it out
-// can no longer commit, and ends with its refusal. It is not declined, since the failed gateway has not spoken.
+// can no longer commit, and ends with its refusal. It is not declined unless the failed gateway has refused it too.
 //
 // The dispatcher's methods run with its mutex held, unless they take it.
 
@@ -128,7 +128,9 @@ func (d *dispatcher) endInquiry(r *request, keptOut bool, e *Error) {
 	}
 	switch absent := e != nil && e.Code == CodeNotFound; {
 	case absent && keptOut:
-		r.submission.calls.Add(-1) // so that the next signs a new position
+		if r.persistent = r.unanswered > 0; r.exposed() { // or else the gateways that seemed to have lost it were only late
+			r.submission.calls.Add(-1) // so that the next signs a new position
+		}
 		d.failAsPassed(r, r.gaveWay, now)
 	case absent && r.keptOut:
 		d.schedule(r, now)

@@ -70,6 +70,22 @@ func TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain(t *testing.T)
 	}
 }
 
+func TestAPassedBundleIsDeclinedIfItsFirstGatewayHasRefusedItLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStranded(t)
+		s.failed.set(s.withoutChain3)
+		s.freeze()
+		s.sendBuilt(s.c, s.bundle)
+		time.Sleep(600 * time.Millisecond)
+		s.failed.frozen.Store(false)
+		s.pass(func() {})
+		require.NoError(t, s.disorder())
+		requireDeclined(t, s.errs[s.bundle.ID()], client.CodeChainLagging)
+		s.failed.set(s.saves)
+		mustCommit(t, s.c, s.bundle)
+	})
+}
+
 func TestACallThatBlocksCommitsThoughItWasPassedAfterAFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStranded(t)
