@@ -3,15 +3,12 @@ package gateway_test
 import (
 	"bytes"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/sig"
-	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
@@ -117,20 +114,12 @@ func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 	t.Parallel()
 	for _, callers := range []int{1, 200} {
 		t.Run(fmt.Sprint(callers, " callers"), func(t *testing.T) {
-			w := newHoldingWorld(t, fullPace)
-			served := floodOfLargeLegs(w, callers)
-			require.Greater(t, len(served), 20)
-			w.commits(0, served...)
-		})
-		// Trains free the key faster than the chain's pace of heavy calls lets them run, which no gateway can foresee.
-		t.Run(fmt.Sprint(callers, " callers in trains"), func(t *testing.T) {
-			w := newHoldingWorld(t)
-			served := floodOfLargeLegs(w, callers)
-			light := slices.DeleteFunc(slices.Clone(served), func(a *attempt) bool {
-				return strings.HasSuffix(a.last().Outcomes[0].Outcome.Reason.Detail, resolve.HeavyCalls.String())
+			atBothPaces(t, func(t *testing.T, pace func(*wire.Genesis)) {
+				w := newHoldingWorld(t, pace)
+				served := floodOfLargeLegs(w, callers)
+				require.Greater(t, len(served), 20)
+				w.commits(0, served...)
 			})
-			require.Greater(t, len(light), max(20, len(served)/4))
-			w.commits(0, light...)
 		})
 	}
 }
@@ -158,7 +147,9 @@ func TestOneSignersLargeLegsDelayNoOtherCallers(t *testing.T) {
 }
 
 func TestManySignersLargeLegsDelayNoOtherCallers(t *testing.T) {
-	require.Less(t, besideLargeLegs(t, 200, fullPace), 100*time.Millisecond)
+	atBothPaces(t, func(t *testing.T, pace func(*wire.Genesis)) {
+		require.Less(t, besideLargeLegs(t, 200, pace), 100*time.Millisecond)
+	})
 }
 
 func TestABundleForAContendedChainThatIsDownIsNotToldOfAHotKey(t *testing.T) {

@@ -16,8 +16,11 @@ const (
 
 // rehearsal is a read that finds out which keys a leg would hold, other than as counters.
 type rehearsal struct {
-	read, written []string // set by the round's Work
-	done          func(ran, failed bool)
+	// The round's Work sets these.
+	read, written []string
+	fuel          int
+
+	done func(ran, failed bool)
 }
 
 // rehearse has a dry run take its turn among the reads, on the newest state.
@@ -51,11 +54,14 @@ type keyRecorder struct {
 
 func (h keyRecorder) Get(key string) []byte {
 	noteKey(&h.into.read, key)
-	return h.Host.Get(key)
+	value := h.Host.Get(key)
+	h.into.fuel += app.FuelPerAccess + len(key) + len(value)
+	return value
 }
 
 func (h keyRecorder) Set(key string, value []byte) {
 	noteKey(&h.into.written, key)
+	h.into.fuel += app.FuelPerAccess + len(key) + app.FuelPerByteSaved*len(value)
 	h.Host.Set(key, value)
 }
 

@@ -88,6 +88,8 @@ type ticket struct {
 	gateways []uint8      // that have not given it back
 	before   *ticket      // its sender's last that was waiting. Its gateway would not let this one pass that
 	uses     []keyUse
+	fuel     int // that its leg burns each time that it runs again
+	stake    int // its part of tickets.staked, once it is granted
 }
 
 type ticketSender struct {
@@ -101,9 +103,20 @@ type keyUse struct {
 	out    int // tickets, with this one, when it was granted
 }
 
-func (t *ticket) fits() bool {
+// heavyFuel is what its leg would burn past its allowance if it were granted now. It runs again for each leg that it waits behind.
+func (t *ticket) heavyFuel() int {
+	ahead := 0
+	for _, u := range t.uses {
+		ahead = max(ahead, u.granted)
+	}
+	return max(ahead*t.fuel-resolve.DefaultLimits()[resolve.HeavyCalls], 0)
+}
+
+// fits also heeds the chain's pace of heavy calls, which a quick key can outrun. A caller may stake as much of that as stays free.
+func (s *tickets) fits(t *ticket) bool {
 	return (t.before == nil || t.before.state != ticketWaiting) &&
-		!slices.ContainsFunc(t.uses, func(u keyUse) bool { return u.full(t.sender.caller) })
+		!slices.ContainsFunc(t.uses, func(u keyUse) bool { return u.full(t.sender.caller) }) &&
+		t.heavyFuel() <= max(resolve.MaxHeavyFuel-s.heavyFuel-s.staked-s.stakedBy[t.sender.caller], 0)
 }
 
 // ticketLine is one caller's waiting tickets, oldest first.
@@ -128,6 +141,10 @@ type tickets struct {
 	byCaller  map[readKey]*ticketLine
 	freed     bool // a ticket has ended since the lines were served
 
+	heavyFuel int // of the last slot's output
+	staked    int // that of the granted tickets, which is yet to come
+	stakedBy  map[readKey]int
+
 	answers                    [wire.MaxMembers]*wire.Tickets // of this turn, by gateway
 	answered                   wire.MemberSet
 	waitingGauge, grantedGauge prometheus.Gauge
@@ -135,7 +152,8 @@ type tickets struct {
 
 func newTickets(b *base, reads *reads, family metric.Family) *tickets {
 	return &tickets{
-		base: b, reads: reads, seed: maphash.MakeSeed(), byID: map[wire.ID]*ticket{}, byGateway: map[uint8]int{},
+		base: b, reads: reads, seed: maphash.MakeSeed(), stakedBy: map[readKey]int{},
+		byID: map[wire.ID]*ticket{}, byGateway: map[uint8]int{},
 		rooms: map[ticketKey]*keyRoom{}, newest: map[ticketSender]*ticket{}, byCaller: map[readKey]*ticketLine{},
 		waitingGauge: family.Gauge("waiting_tickets", "Bundles that wait in gateways for room at this chain's keys."),
 		grantedGauge: family.Gauge("granted_tickets", "Bundles that were given room at this chain's keys, and have no outcome yet."),
@@ -173,13 +191,14 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 		return
 	}
 	if len(w.Trial) == 0 {
+		t.fuel = resolve.FuelToRepeat(wire.MaxQueryBytes)
 		s.write(t, unknownKey)
 		s.enter(t)
 		return
 	}
 	r := new(rehearsal)
 	r.done = func(ran, failed bool) {
-		switch {
+		switch t.fuel = resolve.FuelToRepeat(len(w.Trial)) + r.fuel; {
 		case t.state == ticketEnded:
 		case !ran: // its gateway asks another executor
 			s.end(t)
@@ -250,7 +269,7 @@ func (s *tickets) enter(t *ticket) {
 		s.end(t)
 		return
 	}
-	if s.byAge, t.before = append(s.byAge, t), s.newest[t.sender]; t.fits() {
+	if s.byAge, t.before = append(s.byAge, t), s.newest[t.sender]; s.fits(t) {
 		s.grant(t)
 		return
 	}
@@ -275,6 +294,8 @@ func (s *tickets) stopWaiting(t *ticket) {
 
 func (s *tickets) grant(t *ticket) {
 	s.stopWaiting(t)
+	t.stake = t.heavyFuel()
+	s.addStake(t.sender.caller, t.stake)
 	for i := range t.uses {
 		t.uses[i].count(t.sender.caller, 1)
 		t.uses[i].out = t.uses[i].granted
@@ -282,6 +303,13 @@ func (s *tickets) grant(t *ticket) {
 	t.state = ticketGranted
 	s.grantedGauge.Inc()
 	s.tell(t, t.gateways...)
+}
+
+func (s *tickets) addStake(caller readKey, fuel int) {
+	s.staked += fuel
+	if s.stakedBy[caller] += fuel; s.stakedBy[caller] == 0 {
+		delete(s.stakedBy, caller)
+	}
 }
 
 func (s *tickets) end(t *ticket) {
@@ -300,6 +328,7 @@ func (s *tickets) end(t *ticket) {
 		}
 	}
 	delete(s.byID, t.id)
+	s.addStake(t.sender.caller, -t.stake)
 	s.byGateway[t.sender.caller.gateway]--
 	t.state, t.uses, s.freed = ticketEnded, nil, s.freed || len(t.uses) > 0
 }
@@ -322,6 +351,7 @@ func (s *tickets) tell(t *ticket, gateways ...uint8) {
 
 // slotRan ends the tickets of the bundles that a slot has resolved.
 func (s *tickets) slotRan(out *resolve.Output) {
+	s.heavyFuel = out.HeavyFuel
 	for i := 0; i < len(out.Outcomes) && len(s.byID) > 0; i++ {
 		o := &out.Outcomes[i]
 		t := s.byID[o.ID]
@@ -362,7 +392,7 @@ func (s *tickets) serve() {
 	for len(s.lines) > 0 {
 		line := s.lines[0]
 		s.lines = s.lines[1:]
-		if at := slices.IndexFunc(line.tickets[line.tried:], func(t *ticket) bool { return t.state == ticketWaiting && t.fits() }); at >= 0 {
+		if at := slices.IndexFunc(line.tickets[line.tried:], func(t *ticket) bool { return t.state == ticketWaiting && s.fits(t) }); at >= 0 {
 			line.tried += at + 1
 			s.grant(line.tickets[line.tried-1])
 			s.lines = append(s.lines, line)

@@ -251,6 +251,7 @@ func (c *Chain) begin(final Store, in *Input) {
 func (c *Chain) finish() *Output {
 	out := c.out
 	c.endBlock()
+	out.HeavyFuel = int(max(c.growth.heavyUntil, c.time)-c.time) * fuelPerWeight
 	c.revocations.bound = nil
 	clear(c.revocations.changed)
 	out.Writes = c.keys.flush()

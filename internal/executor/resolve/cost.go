@@ -74,8 +74,11 @@ func (it *item) inputBytes() int {
 }
 
 // fuelToRepeat is what a run burns before it starts, unless it is the item's first.
-func (it *item) fuelToRepeat() int {
-	return fuelPerRun + fuelPerInputByte*max(it.inputBytes()-shortInput, 0)
+func (it *item) fuelToRepeat() int { return FuelToRepeat(it.inputBytes()) }
+
+// FuelToRepeat is that of a call with so much input.
+func FuelToRepeat(inputBytes int) int {
+	return fuelPerRun + fuelPerInputByte*max(inputBytes-shortInput, 0)
 }
 
 // tooLongToTry reports whether a leg's input keeps it out of groups, whose trials would decode it again and again.

@@ -18,6 +18,8 @@ const (
 	lightWeight = 512
 	// maxHeavyBurst is how far ahead of the chain's time heavy calls may be paid for.
 	maxHeavyBurst = 250_000
+	// MaxHeavyFuel is the same in fuel.
+	MaxHeavyFuel = maxHeavyBurst * fuelPerWeight
 )
 
 var tooHeavy = wire.Reason{Cause: wire.Busy, Detail: "the chain is at its limit of calls that write much"}

@@ -114,6 +114,9 @@ type Output struct {
 
 	OutcomesOnly bool // history keeps neither the time nor the calls, as under the first version of the rules
 
+	// HeavyFuel is how far heavy calls are ahead of their pace. Past MaxHeavyFuel they are refused.
+	HeavyFuel int
+
 	Fuel  int    // of all the slot's runs
 	Panic string // the slot's first panic in the application, for the log; not the same on every replica
 }
