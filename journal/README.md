@@ -22,6 +22,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Changing the registry through the log](registry-in-the-log.md)
 - [Changing members through the log](members.md)
 - [Three zones that bear the loss of one](three-zones.md)
+- [Each zone feeds its own executors](zone-feeds.md)
 - [Clocks that jump](clock-jumps.md)
 - [A gap of over an hour between slots](long-gaps.md)
 - [Catching up over a slow link](catching-up.md)
