@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,6 +98,23 @@ func (l live) balances(t *testing.T, options client.ReadOptions) (balances [2]ui
 	return balances
 }
 
+// rooted holds the legs to their executors' roots, and gives one to each leg that was signed ahead. Two answers of one outcome are
+// then equal.
+func (l live) rooted(t *testing.T, legs []client.LegOutcome) []client.LegOutcome {
+	legs = slices.Clone(legs)
+	for i, leg := range legs {
+		var roots *client.Roots
+		eventually(t, func() bool { // the executor may have yet to run the final slot
+			var err error
+			roots, err = l.c.Roots(t.Context(), leg.Chain, 1, leg.Slot, 1)
+			return err == nil && len(roots.Roots) > 0
+		})
+		legs[i].Root = cmp.Or(leg.Root, roots.Roots[0].Root)
+		require.Equal(t, []client.SlotRoot{{Slot: leg.Slot, Root: legs[i].Root}}, roots.Roots)
+	}
+	return legs
+}
+
 func TestOnARealNetwork(t *testing.T) {
 	l := startNetwork(t)
 	t.Run("commit", l.commit)
@@ -126,14 +145,15 @@ func (l live) commit(t *testing.T) {
 	requireError(t, err, client.CodeNotFound, false)
 
 	outcome := mustCommit(t, l.c, s, client.Via(0))
-	require.Equal(t, outcome.Legs, mustCommit(t, l.c, s, client.Via(1)).Legs, "a copy gets the first one's outcome")
+	legs := l.rooted(t, outcome.Legs)
+	require.Equal(t, legs, l.rooted(t, mustCommit(t, l.c, s, client.Via(1)).Legs), "a copy gets the first one's outcome")
 	found, err := l.c.Lookup(t.Context(), s.ID(), "pay-0", "pay-1")
 	require.NoError(t, err)
 	for i, leg := range s.Draft().Legs { // which a lookup cannot know
 		require.Zero(t, found.Legs[i].Signer)
 		found.Legs[i].Signer, found.Legs[i].Method = leg.Signer, leg.Method
 	}
-	require.Equal(t, outcome.Legs, found.Legs)
+	require.Equal(t, legs, l.rooted(t, found.Legs))
 
 	for _, options := range []client.ReadOptions{{}, {Verify: true}, {AtLeast: outcome.Slot}, {Provisional: true}} {
 		require.Equal(t, [2]uint64{970, 1030}, l.balances(t, options), "%+v", options)
@@ -238,10 +258,11 @@ func (l live) badInput(t *testing.T) {
 }
 
 func (l live) statusAndRoots(t *testing.T) {
-	leg := mustCommit(t, l.c, l.build(t, draftOf(transfer(4, 1)))).Legs[0]
-	roots, err := l.c.Roots(t.Context(), "pay-4", 1, leg.Slot, 1)
+	leg := l.rooted(t, mustCommit(t, l.c, l.build(t, draftOf(transfer(4, 1)))).Legs)[0]
+	read, err := l.c.Read(t.Context(), client.ReadOptions{Exactly: leg.Slot, Verify: true},
+		client.Query{Chain: "pay-4", Name: bank.QueryBalance, Args: bank.Holder{Account: alice.Public()}})
 	require.NoError(t, err)
-	require.Equal(t, []client.SlotRoot{{Slot: leg.Slot, Root: leg.Root}}, roots.Roots)
+	require.Equal(t, leg.Root, read.Readings[0].Root, "a read gives the signed root of an outcome's slot")
 
 	status, err := l.c.Status(t.Context(), client.Via(1))
 	require.NoError(t, err)

@@ -61,6 +61,7 @@ func TestAnAbortIsProvenWhileAChainAndAGatewayAreDead(t *testing.T) {
 		leg.Signer, leg.Method = sent.Signer, sent.Method
 		legs = append(legs, leg)
 	}
+	legs = l.rooted(t, legs)
 	for _, leg := range legs {
 		require.Equal(t, []any{"pay-0", legs[0]}, []any{leg.Chain, leg})
 	}

@@ -5,6 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import {
@@ -20,6 +21,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { GatewayService, RefusalSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, type Draft, type Outcome, HarborlineError, Key, type Network, type Submission } from "../src/index.js";
+import { zeroHash } from "../src/wire.js";
 import { bridge, serve } from "./bridge.js";
 
 export { serve };
@@ -98,6 +100,24 @@ export function payTwice(to: Key, money: number | bigint, points: number | bigin
 /** Adds to a lookup's outcome what only the sender knows: who signed each leg, and what it called. */
 export function asSent(outcome: Outcome, signer: Key, method: string): Outcome {
   return { ...outcome, legs: outcome.legs.map((leg) => ({ ...leg, signer: signer.account, method })) };
+}
+
+/**
+ * Holds an outcome's legs to their executors' roots, and gives one to each leg that was signed ahead. Two answers of one
+ * outcome are then equal.
+ */
+export async function rooted(client: Client, outcome: Outcome): Promise<Outcome> {
+  const legs = outcome.legs.map(async (leg) => {
+    for (let tries = 0; tries < 300; tries++, await sleep(100)) {
+      // The executors may have yet to run the final slot.
+      const [known] = (await client.roots(leg.chain, leg.slot, 1)).flatMap((executor) => executor?.roots ?? []);
+      if (!known) continue;
+      assert.deepEqual(known, { slot: leg.slot, root: leg.root === zeroHash ? known.root : leg.root });
+      return { ...leg, root: known.root };
+    }
+    return assert.fail(`${leg.chain} has no root for slot ${leg.slot}`);
+  });
+  return { ...outcome, legs: await Promise.all(legs) };
 }
 
 export const balances = (of: Key) =>

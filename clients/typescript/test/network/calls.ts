@@ -6,7 +6,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { noteLogTime } from "../../src/clock.js";
 import { changeKeys, Client, type Draft, Key, type Place, Submission, verifyKeyProof } from "../../src/index.js";
 import { defaultTransport } from "../../src/transport.js";
-import { asSent, balances, type LocalNetwork, payTwice, rejectsWith } from "../support.js";
+import { asSent, balances, type LocalNetwork, payTwice, rejectsWith, rooted } from "../support.js";
 
 export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwork): void {
   const amounts = async (of: Key, options = {}) =>
@@ -19,8 +19,10 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
     const saved: Place[] = [];
     const outcome = await client.submit(bundle, { verifySaved: true, onSaved: (place) => saved.push(place) });
     assert.deepEqual([outcome.committed, saved], [true, [outcome.place]]);
-    assert.deepEqual(await client.submit(bundle), outcome);
-    assert.deepEqual(asSent(await client.lookup(bundle.id, bundle.chains), alice, "transfer"), outcome);
+    const whole = await rooted(client, outcome);
+    assert.deepEqual(await rooted(client, await client.submit(bundle)), whole);
+    const found = await rooted(client, await client.lookup(bundle.id, bundle.chains));
+    assert.deepEqual(asSent(found, alice, "transfer"), whole);
 
     for (const options of [{}, { atLeast: outcome.slot }, { provisional: true }]) {
       assert.deepEqual(await amounts(shop, options), [30, 5]);
@@ -33,8 +35,11 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
       (await client.fetchBatch(outcome.place)).map(({ id }) => id),
       [bundle.id],
     );
-    const roots = await client.roots("payments", outcome.slot, 1);
-    assert.ok(roots.some((executor) => executor?.roots[0]?.root === outcome.legs[0]?.root));
+    const { readings } = await client.read(balances(shop), { exactly: outcome.slot });
+    assert.deepEqual(
+      readings.map(({ root }) => root),
+      whole.legs.map(({ root }) => root),
+    );
   });
 
   test("a client whose clock is too fast pays nothing, and says why", async (t) => {
@@ -95,7 +100,8 @@ export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwor
     const outcome = await client.submit(client.build(payTwice(shop, 1, 2n ** 60n), alice));
     const { id, committed, culprit, reason, legs } = outcome;
     assert.deepEqual([committed, culprit, reason.cause, legs.length], [false, "points", "failed", 2]);
-    assert.deepEqual(asSent(await client.lookup(id, ["payments"]), alice, "transfer"), outcome);
+    const found = await rooted(client, await client.lookup(id, ["payments"]));
+    assert.deepEqual(asSent(found, alice, "transfer"), await rooted(client, outcome));
     assert.deepEqual(await amounts(shop), [0, 0]);
   });
 

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Client, type Draft, HarborlineError, Key, type Outcome } from "../../src/index.js";
-import { asSent, type LocalNetwork, rejectsWith } from "../support.js";
+import { asSent, type LocalNetwork, rejectsWith, rooted } from "../support.js";
 
 export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
   test("the log proves an abort and an expiry, as the chain does once it is back", async (t) => {
@@ -16,15 +16,20 @@ export function testDeadChains({ genesis, alice, pidsOf }: LocalNetwork): void {
 
     const bundle = client.build(draft, alice);
     const outcome = await client.submit(bundle);
-    const { committed, reason, culprit, legs } = outcome;
+    const { committed, reason, culprit, place, slot, legs } = outcome;
     assert.deepEqual([committed, reason.cause, culprit], [false, "timeout", "cards"]);
-    assert.deepEqual(
-      legs.map(({ chain }) => chain),
-      ["payments"],
-    );
+    // The log speaks for the live chain too if that is a moment late, so its own word is taken from its history.
+    const spans = client.watch("payments", { from: slot });
+    const word = (await spans.next()).value?.outcomes.find(({ id }) => id === bundle.id);
+    await spans.return();
+    assert.deepEqual([word?.reason, word?.culprit, word?.place, word?.slot], [reason, culprit, place, slot]);
     const other = await Client.connect(genesis);
-    assert.deepEqual(await other.submit(bundle), outcome);
-    assert.deepEqual(asSent(await other.lookup(bundle.id, ["payments"]), alice, "transfer"), outcome);
+    const again = await other.submit(bundle);
+    const found = asSent(await other.lookup(bundle.id, ["payments"]), alice, "transfer");
+    for (const answer of [outcome, again, found]) {
+      assert.deepEqual({ ...answer, legs }, outcome);
+      for (const leg of (await rooted(client, answer)).legs) assert.deepEqual(leg, { ...word, root: leg.root });
+    }
     const late = client.build({ ...draft, expiry: new Date(Date.now() - 1_000) }, alice);
     await rejectsWith(client.submit(late), "expired", "refused");
 
