@@ -187,7 +187,7 @@ func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 	unresolved := s.replica.Unresolved()
 	holds := func(r *read) bool { return r.Provisional && unresolved }
 	old := func(r *read) bool { return s.age(r) > recentSlots || (isProof(r) && !r.Provisional) }
-	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return slices.ContainsFunc(c.due, holds) }) {
+	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return !c.inDebt(now) && slices.ContainsFunc(c.due, holds) }) {
 		few := len(s.open) <= briefReads // and not worth a second Work
 		deadline = s.startRound(holding, now, func(r *read) bool { return (few && !old(r)) || holds(r) })
 	}
@@ -214,10 +214,10 @@ func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadl
 	light := !s.replica.Busy()
 	for _, c := range s.callers {
 		switch {
-		case len(queries) == roundReads || !slices.ContainsFunc(c.due, takes):
-		case c.inDebt(now):
+		case len(queries) == roundReads || len(c.due) == 0:
+		case c.inDebt(now): // its queue may be long, and is not looked at in every turn
 			deadline = timing.Earliest(deadline, c.until)
-		default:
+		case slices.ContainsFunc(c.due, takes):
 			light = light && now.Sub(c.until) >= burst/2
 			c.due = slices.DeleteFunc(c.due, func(r *read) bool {
 				if len(queries) == roundReads || !takes(r) {
