@@ -280,7 +280,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	case !staying && (age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost):
 		f.move()
 	case age < behindAfter && f.shuns(lastView, p.Header.View, now):
-	case age < behindAfter && f.joinsNeighbours(from, p.Header.Slot, now):
+	case age < behindAfter && f.joinsNeighbours(from, now):
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:
 		f.renew(false)
@@ -319,7 +319,7 @@ const unknownAge = time.Duration(1 << 62)
 func (f *Follower) abandon() {
 	f.leave()
 	f.left[f.source] = f.cfg.Now()
-	f.source = f.nextSource()
+	f.source = f.neighbourly(f.nextSource(), f.cfg.Now())
 }
 
 func (f *Follower) move() {

@@ -86,6 +86,7 @@ func (f *Follower) goesNearer(now time.Time) bool {
 		return false
 	}
 	f.leave()
+	f.left[f.source] = now // or its neighbours would call it back
 	f.source, f.lookPause = nearer[f.cfg.Rand().IntN(len(nearer))],
 		min(2*max(f.lookPause, leastLookPause), mostLookPause)
 	f.subscribe()

@@ -7,22 +7,36 @@ import (
 )
 
 // The seats of a shared executor get a slot in one message, and answer it in one round, only while they have one source. Each leaves a
-// source by itself. So a seat joins the source that brings the process its slots first, unless it has lately left that one.
+// source by itself. So a seat prefers the sources of its neighbours, apart from those that it has lately left.
 
-// left has the time at which each sequencer was last left for a fault.
+// left has the time at which each sequencer was last left for a fault, or for a nearer one.
 type left map[int]time.Time
 
-// joinsNeighbours takes a slot that has come from a sequencer, and reports whether it has changed the source.
-func (f *Follower) joinsNeighbours(from wire.NodeID, slot wire.Slot, now time.Time) bool {
+// neighbourly returns the source that this seat should have in place of one.
+func (f *Follower) neighbourly(source int, now time.Time) int {
 	if f.cfg.Commons == nil || f.Wide() {
+		return source
+	}
+	shunned := f.pace.Skipped
+	for sequencer, at := range f.left {
+		if now.Sub(at).Abs() < shunFor {
+			shunned.Add(uint8(sequencer))
+		}
+	}
+	return int(f.cfg.Commons.Source(uint8(source), f.head, shunned))
+}
+
+// joinsNeighbours takes a slot that has come from a sequencer, and reports whether it has changed the source.
+func (f *Follower) joinsNeighbours(from wire.NodeID, now time.Time) bool {
+	if from != f.Source() {
 		return false
 	}
-	first := int(f.cfg.Commons.FirstSource(from.Index, slot))
-	if first == f.source || now.Sub(f.left[first]).Abs() < shunFor {
+	theirs := f.neighbourly(f.source, now)
+	if theirs == f.source {
 		return false
 	}
 	f.leave()
-	f.source = first
+	f.source = theirs
 	f.subscribe()
 	return true
 }

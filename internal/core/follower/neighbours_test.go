@@ -14,15 +14,21 @@ import (
 	"harborline.example/harborline/internal/testing/sim"
 )
 
-// neighbours stands for the other seats of a shared executor, which get every slot first from one sequencer.
+// neighbours stands for the other seats of a shared executor, which get every slot from one sequencer.
 type neighbours struct {
 	node.Commons
 	source uint8
 }
 
-func (neighbours) Proven(wire.Slot, sig.Hash) bool      { return false }
-func (neighbours) NoteProven(wire.Slot, sig.Hash)       {}
-func (n neighbours) FirstSource(uint8, wire.Slot) uint8 { return n.source }
+func (neighbours) Proven(wire.Slot, sig.Hash) bool { return false }
+func (neighbours) NoteProven(wire.Slot, sig.Hash)  {}
+
+func (n neighbours) Source(own uint8, _ wire.Slot, shunned wire.MemberSet) uint8 {
+	if shunned.Has(n.source) {
+		return own
+	}
+	return n.source
+}
 
 func TestASeatJoinsItsNeighboursUnlessTheirSourceStarvesIt(t *testing.T) {
 	w := sim.NewWorld(1, sim.NewNetwork(sim.SmallShape))

@@ -42,8 +42,9 @@ type Commons interface {
 	// Proven reports whether a seat has called NoteProven for this block of a slot, to say that it is final.
 	Proven(slot wire.Slot, block sig.Hash) bool
 	NoteProven(slot wire.Slot, block sig.Hash)
-	// FirstSource notes that a sequencer has brought a final slot, and returns the one that first brought any seat the newest.
-	FirstSource(sequencer uint8, slot wire.Slot) uint8
+	// Source notes that the seat listens to a sequencer and has a slot. Of the sequencers that keep some seat up to date, it returns
+	// the one that has done so for longest and is not shunned, or else the seat's own.
+	Source(own uint8, slot wire.Slot, shunned wire.MemberSet) uint8
 	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept. The newest
 	// finalization that any seat has given is kept too.
 	Note(note []byte, finalization *wire.Decision, done func(error))

@@ -60,8 +60,6 @@ func (s *seat) EarlierNote() []byte { return s.earlierNote }
 type provenBlocks struct {
 	mu     sync.Mutex
 	bySlot [256]sig.Hash
-	newest wire.Slot
-	source uint8 // that first brought it
 }
 
 func (s *seat) Proven(slot wire.Slot, block sig.Hash) bool {
@@ -78,21 +76,12 @@ func (s *seat) NoteProven(slot wire.Slot, block sig.Hash) {
 	p.bySlot[slot%wire.Slot(len(p.bySlot))] = block
 }
 
-func (s *seat) FirstSource(sequencer uint8, slot wire.Slot) uint8 {
-	p := &s.of.commons.proven
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if slot > p.newest {
-		p.newest, p.source = slot, sequencer
-	}
-	return p.source
-}
-
 // commons serves the requests of a round together.
 type commons struct {
 	cfg     node.Config
 	notes   *run.SharedNotes
 	proven  provenBlocks
+	sources sources
 	signers []*seat
 	checks  []checkRequest
 	digests []sig.Hash
