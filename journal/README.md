@@ -30,7 +30,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Giving up old slots that no sequencer has](lost-slots.md)
 - [Taking back lost slots, and other tests on real processes](bugs/lost-slots-taken-back.md)
 - [What a node's return costs](returns.md)
-- [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), and [trains at the peak](trains-at-peak.md)
+- [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), [trains at the peak](trains-at-peak.md), and [on separate machines](trains-on-a-fleet.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
