@@ -46,6 +46,7 @@ func TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt(t *testing.T) {
 			n := w.Node(id)
 			n.Kill()
 			archives[i].Down, n.Archiving = down, node.Archiving{Archive: archives[i], SegmentBytes: 4 << 10}
+			n.Archiving.Packing = node.Packing{RangeSlots: 16}
 			require.NoError(t, n.Start())
 		}
 	}

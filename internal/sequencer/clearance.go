@@ -68,7 +68,7 @@ func (g seatGuard) Hear(from wire.NodeID, answer *wire.Fitness) {
 func (g seatGuard) Check() (bool, error) {
 	switch {
 	case g.storage && g.replaces:
-		return g.Poll.Check(fitness.SureRebuild)
+		return g.CheckReplacement()
 	case g.storage && g.HolderUnfit(): // it has moved already, and its new address can only help
 		return g.Poll.Check(fitness.Rebuild)
 	case g.storage && g.moves && g.contact.CutOff():

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
@@ -17,8 +16,21 @@ import (
 
 type archives []*sim.Archive
 
+// behind has packs soon fall behind, so that a node with a tight disk archives its shards.
+func behind(archive *sim.Archive) node.Archiving {
+	return node.Archiving{Archive: archive, SegmentBytes: 8 << 10, Packing: node.Packing{RangeSlots: 1}}
+}
+
+// makeRoom keeps a node's shards on its disk, from its next start on.
+func makeRoom(n *sim.Node) {
+	n.Tight = false
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 90 << 30, TotalBytes: 100 << 30})
+}
+
 // newArchivingRig returns nodes whose first batches are in their archives.
-func newArchivingRig(t *testing.T, keep int64) (r *rig, all archives) {
+func newArchivingRig(t *testing.T) (*rig, archives) { return newRigWithArchives(t, true) }
+
+func newRigWithArchives(t *testing.T, tight bool) (r *rig, all archives) {
 	t.Parallel()
 	r = newRig(t, 1)
 	for i, n := range r.nodes {
@@ -32,7 +44,7 @@ func newArchivingRig(t *testing.T, keep int64) (r *rig, all archives) {
 			return m
 		}
 		n.Rewind(sim.NewDisk())
-		n.Archiving = node.Archiving{Archive: all[len(all)-1], SegmentBytes: 8 << 10, KeepBytes: keep}
+		n.Archiving, n.Tight = behind(all[len(all)-1]), tight
 		require.NoError(t, n.Start())
 		r.core(i).standing.start, r.Filter = first, nil
 	}
@@ -48,7 +60,7 @@ func (r *rig) requireAllSign() {
 }
 
 func TestArchivedShardsAreServedAfterCrashesAndToAWipedNode(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	for i, n := range r.nodes {
 		require.Len(t, r.core(i).log.Segments(), 1)
 		require.GreaterOrEqual(t, len(all[i].Files), 4)
@@ -67,83 +79,15 @@ func TestArchivedShardsAreServedAfterCrashesAndToAWipedNode(t *testing.T) {
 	require.Zero(t, r.metric(0, "repaired_batches_total"))
 }
 
-// A restore ends before the first batch that the archives lack, so none may stay behind later ones.
-func TestFreeingPaddingLeavesNoHoleInTheArchive(t *testing.T) {
-	for name, large := range map[string]int{"light load": 0, "and then a burst": 8} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
-				cfg.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 64 << 10, KeepBytes: 64 << 10}
-				return Start(cfg)
-			})
-			n := r.core(0)
-			for n.log.End().Segment() < 2 {
-				r.send(r.seal(40))
-				r.Run(slotEvery)
-			}
-			for range large {
-				r.send(r.seal(140 << 10))
-				r.Run(slotEvery)
-			}
-			r.Run(3 * flushEvery)
-			stayed := 0
-			for i, b := range r.sent {
-				held, err := n.index.locate(b.root)
-				require.NoError(t, err)
-				if slices.Contains(n.log.Segments(), held.At.Segment()) {
-					stayed++
-				} else {
-					require.Zero(t, stayed, "batch %d is archived, and earlier ones are not", i)
-				}
-			}
-			require.Equal(t, large > 0, stayed < len(r.sent), "some are archived")
-			require.Positive(t, r.metric(0, "freed_segments_total"), "the padding is freed")
-			r.readBack(0, 1, 2, 3)
-		})
-	}
-}
-
-func TestFreeingBatchesThatWereNeverOrderedLeavesNoHoleInTheArchive(t *testing.T) {
-	t.Parallel()
-	const segmentBytes, kept = 64 << 10, 4
-	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
-		cfg.Archiving = node.Archiving{Archive: sim.NewArchive(), SegmentBytes: segmentBytes, KeepBytes: kept * segmentBytes}
-		return Start(cfg)
-	})
-	n := r.core(0)
-	fill := func(segments disklog.Segment) {
-		for until := n.log.End().Segment() + segments; n.log.End().Segment() < until; r.Run(slotEvery) {
-			r.send(r.seal(140 << 10))
-		}
-		r.Run(3 * flushEvery)
-	}
-	archived := func(b *sent) bool {
-		held, err := n.index.locate(b.root)
-		require.NoError(t, err)
-		return n.log.Archived(held.At.Segment())
-	}
-	r.awaitReady(10*time.Second, span(0, 12)...)
-	first := r.send(r.seal(40))
-	r.send(r.seal(100<<10), 0) // one receipt does not get it ordered
-	r.Run(slotEvery)
-	fill(2)
-	later := r.sent[len(r.sent)-2] // the last before the open segment
-	require.Positive(t, r.metric(0, "freed_segments_total"))
-	require.Equal(t, 1, r.metric(0, "dropped_batches_total"))
-	for i := 0; !archived(later); i++ {
-		require.Less(t, i, 2*kept, "nothing is archived")
-		fill(1)
-	}
-	require.True(t, archived(first), "a batch is on the disk alone, and a later one is archived")
-}
-
-func TestTheNewestSegmentsStayUntilTheDiskIsTight(t *testing.T) {
-	r, all := newArchivingRig(t, 3*8<<10)
-	require.Len(t, r.core(0).log.Segments(), 4)
+func TestUnpackedShardsStayUntilTheDiskIsTight(t *testing.T) {
+	r, all := newRigWithArchives(t, false)
+	segments := len(r.core(0).log.Segments())
+	require.Greater(t, segments, 4)
 	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
 	r.Run(2 * time.Second)
 	require.Len(t, r.core(0).log.Segments(), 1)
-	require.Len(t, all[0].Files, len(all[1].Files)+3)
+	require.Len(t, all[0].Files, segments-1)
+	require.Empty(t, all[1].Files)
 }
 
 func TestABadArchiveCostsOnlyTime(t *testing.T) {
@@ -153,7 +97,7 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 		"lying": func(a *sim.Archive, bad bool) { a.Lying = bad },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, all := newArchivingRig(t, 0)
+			r, all := newArchivingRig(t)
 			for i, a := range all {
 				set(a, true)
 				require.Equal(t, wire.ShardAnswer{Cause: wire.StorageBusy}, r.ask(i, r.sent[0]))
@@ -181,7 +125,7 @@ func TestABadArchiveCostsOnlyTime(t *testing.T) {
 }
 
 func TestWhatTheArchiveLosesIsRebuilt(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	names := slices.Sorted(maps.Keys(all[0].Files))
 	delete(all[0].Files, names[1])
 	all[0].Files[names[2]][100] ^= 1
@@ -198,7 +142,7 @@ func TestWhatTheArchiveLosesIsRebuilt(t *testing.T) {
 }
 
 func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	n := r.nodes[0]
 	n.Kill()
 	files := n.Disk.FS
@@ -214,14 +158,14 @@ func TestAnIndexIsMadeAgainFromTheArchive(t *testing.T) {
 }
 
 func TestANodeDoesNotStartWithoutItsArchive(t *testing.T) {
-	r, _ := newArchivingRig(t, 0)
+	r, _ := newArchivingRig(t)
 	r.nodes[0].Kill()
 	r.nodes[0].Archiving = node.Archiving{}
 	require.ErrorContains(t, r.nodes[0].Start(), "[archive]")
 }
 
 func TestAnEmptyNodeIsRestoredFromCopiesOfItsSegments(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	n := r.nodes[0]
 	n.Wipe()
 	require.NoError(t, n.Disk.FS.MkdirAll("data/shards", 0o700))

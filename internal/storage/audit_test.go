@@ -34,7 +34,7 @@ func TestReadingEveryBatchAsAnAuditDoesMendsAllRotInAnArchive(t *testing.T) {
 }
 
 func TestANodeSaysHowLongItsArchiveHasGoneUnread(t *testing.T) {
-	r, _ := newArchivingRig(t, 0)
+	r, _ := newArchivingRig(t)
 	days := func() uint32 { return r.core(0).fitness(new(wire.AskFitness)).ArchiveUnreadDays }
 	require.Zero(t, days())
 	r.nodes[0].Kill()

@@ -162,7 +162,7 @@ func (n *Node) backfillOn() {
 	case len(p.Unscanned) > 0 && rested:
 		n.scanArchive()
 	case (!caughtUp && !n.unplaceable()) || (!rested && now.Sub(b.stalledAt) < archivePatience):
-	case n.packs != nil && n.packs.Learning(): // packs may close the gap
+	case n.packs.Learning(): // packs may close the gap
 	case len(gaps) > 0 && (p.owed() < debtsAhead || now.Sub(n.repairs.paid) > repairPatience):
 		n.readGap(gaps[0])
 	case rested && caughtUp:

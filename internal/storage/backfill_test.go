@@ -16,7 +16,7 @@ import (
 
 // newOldRig returns nodes that have folded most of their batches into pages.
 func newOldRig(t *testing.T) (*rig, archives) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	r.age(6 * time.Second)
 	require.Positive(t, r.metric(0, "adopted_pages_total"))
 	return r, all
@@ -116,7 +116,10 @@ func TestALeapKeepsABatchThatWasOrderedWhileItsNodeWasDown(t *testing.T) {
 func TestTheIndexDoesNotGrowWithTheBatchesInTheArchive(t *testing.T) {
 	r, _ := newOldRig(t)
 	r.age(15 * time.Second)
-	require.Less(t, r.indexEntries(0), 3*foldSegments, "of %d batches", len(r.sent))
+	for range 4 { // in each phase between two folds, of whose segments each has up to three batches
+		require.Less(t, r.indexEntries(0), 4*foldSegments, "of %d batches", len(r.sent))
+		r.age(500 * time.Millisecond)
+	}
 	r.requireHoldsAll(0)
 	r.nodes[0].Crash()
 	require.NoError(t, r.nodes[0].Start())
@@ -202,7 +205,7 @@ func TestSegmentsThatAreCopiedBackFromTheArchiveAreNotTakenForWaste(t *testing.T
 	for _, name := range namesIn(all[0], "shards")[:10] {
 		n.Disk.WriteFile(sim.Dir+"/"+name, all[0].Files[name])
 	}
-	n.Archiving.KeepBytes = 1 << 30
+	makeRoom(n)
 	require.NoError(t, n.Start())
 	r.age(3 * flushEvery)
 	require.Zero(t, r.metric(0, "freed_segments_total"))

@@ -39,7 +39,7 @@ func (x *index) enterEra(n *wire.Network, seatAdded wire.Slot, end disklog.Posit
 		lost := slots{After: kept, Until: p.Head}
 		u.doubtPages(lost)
 		u.forgetPacks(seatAdded, kept)
-		p.Gaps, p.Passed = p.Gaps.Without(lost), min(p.Passed, kept)
+		p.Gaps = p.Gaps.Without(lost)
 		p.Head, p.HeadTime, p.HeadBlock, p.LastSlice = kept, 0, sig.Hash{}, 0
 		p.Unclaimed = max(p.Unclaimed, n.EraBegan())
 	}
@@ -136,7 +136,7 @@ func (n *Node) Respond(question wire.Message, answer func(wire.Message)) {
 		Complete: n.books.complete, Owed: n.books.checkpoint.owed(),
 		Lacks: n.archiveFault() || n.damaged() || n.doubtsLocations() || n.owesUnread() || n.lacksStripes(),
 	}
-	if state.Stripes = n.stripesNeeded(); state.Stripes > 0 {
+	if state.Stripes = n.packs.Needed(); state.Stripes > 0 {
 		state.Striped = n.packs.HeldThrough()
 	}
 	answer(state)

@@ -104,7 +104,7 @@ func inVersion1(p checkpoint) []byte {
 }
 
 func TestAnIndexOfVersion1IsComparedWithItsFiles(t *testing.T) {
-	r, _ := newArchivingRig(t, 0)
+	r, _ := newArchivingRig(t)
 	x := r.core(0).index
 	u := x.begin()
 	for _, b := range r.sent[:3] { // as when another file has taken the segment's number

@@ -45,17 +45,15 @@ type folded struct {
 
 func (n *Node) foldIfDue() {
 	b, k, onDisk := n.backfill, &n.books, firstOnDisk(n.log)
-	if n.pages.log == nil || onDisk <= max(b.foldAt, foldSegments) || k.checkpoint.HeadTime == 0 || n.damaged() ||
+	if n.pages.log == nil || onDisk <= max(b.foldAt, foldSegments) || n.awaitsPacks() || k.checkpoint.HeadTime == 0 || n.damaged() ||
 		n.doubtsLocations() || n.diskFull() {
-		return
-	}
-	if n.packs != nil { // a page would claim to list all the batches of slots whose shards may be gone
 		return
 	}
 	if k.checkpoint.Head < n.cfg.Network.LastLoss() { // a page that leaves a batch out must be lost with the give-up
 		return
 	}
 	f := &fold{checkpoint: k.checkpoint, onDisk: onDisk, open: onDisk, until: k.complete}
+	f.checkpoint.Paged = f.checkpoint.Paged.With(slots{Until: k.checkpoint.PackedTo})
 	for _, lost := range n.cfg.LostSlots { // a page would claim to list all their batches
 		f.checkpoint.Paged = f.checkpoint.Paged.With(lost)
 	}
@@ -63,6 +61,9 @@ func (n *Node) foldIfDue() {
 	b.busy = true
 	n.readIndex(func(x *index) error {
 		if err := f.collect(x); err != nil {
+			return err
+		}
+		if err := f.leaveOutPacked(x); err != nil {
 			return err
 		}
 		return f.write(x, n.pages.log, n.cfg.Key)
@@ -113,6 +114,17 @@ func (f *fold) collect(x *index) error {
 		}
 		return true
 	})
+}
+
+// leaveOutPacked follows collect, during which a pack may have let shards go. A page would claim to list them.
+func (f *fold) leaveOutPacked(x *index) error {
+	var now checkpoint
+	if _, err := x.get([]byte{checkpointKey}, &now); err != nil {
+		return err
+	}
+	f.checkpoint.Paged = f.checkpoint.Paged.With(slots{Until: now.PackedTo})
+	f.batches = slices.DeleteFunc(f.batches, func(b folded) bool { return b.slot <= now.PackedTo })
+	return nil
 }
 
 func (f *fold) trim() {

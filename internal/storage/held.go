@@ -9,12 +9,8 @@ import (
 // This file says what the node holds of each slot. Until the log has ordered a pack of a slot, the node must have its shards of that
 // slot's batches, which the index knows. From then on it must have its stripe, which the packing core knows, and no shard.
 
-// startPacking does so if the node is to make packs, or knows of any.
 func (n *Node) startPacking() (err error) {
 	p := &n.index.checkpoint
-	if !n.cfg.Archiving.Packing.On && p.PackedTo == 0 {
-		return nil
-	}
 	ordered, err := n.index.orderedPacks()
 	if err != nil && !indexDamaged(err) { // a damaged index is replaced, and the log names them again
 		return err
@@ -30,6 +26,12 @@ func (n *Node) startPacking() (err error) {
 type packingHost Node
 
 func (h *packingHost) Slots() (head, newest wire.Slot) { return h.follower.Head(), (*Node)(h).newest() }
+
+func (h *packingHost) Wake(slot wire.Slot) { h.follower.Wake(slot) }
+
+func (h *packingHost) Awaited() wire.Slot {
+	return max((*Node)(h).signedPacksUntil(), h.books.askedThrough)
+}
 
 func (h *packingHost) Signs() bool {
 	n := (*Node)(h)
@@ -52,37 +54,29 @@ func (h *packingHost) ClaimArchive(done func(bool, error)) { h.archiver.Claim(do
 
 // heldThrough is the slot up to which the node holds all that it should, whether or not any certificate counts on it.
 func (n *Node) heldThrough() wire.Slot {
-	if n.packs == nil {
-		return n.books.complete
-	}
 	return min(n.books.complete, n.packs.HeldThrough(), n.packs.KnownThrough())
+}
+
+// signedPacksUntil is the last slot that can order a pack with a receipt from before the start. It is zero until the node is placed.
+func (n *Node) signedPacksUntil() wire.Slot {
+	if s := &n.standing; !s.placed || n.neverSigned() || n.packs.NextEnd() > n.oldNewest() {
+		return s.target
+	}
+	p := n.cfg.Network.Params
+	sooner := wire.GrantedLife(p) - packing.ReceiptLife(p) // than a receipt for a batch
+	return max(n.standing.target+sooner, n.oldHorizon()) - sooner
 }
 
 // knowsSignedPacks reports whether the node knows of each pack that has a receipt from before its start, or ever will.
 func (n *Node) knowsSignedPacks() bool {
-	if n.packs == nil || n.neverSigned() {
-		return true
-	}
-	p := n.cfg.Network.Params
-	sooner := wire.GrantedLife(p) - packing.ReceiptLife(p) // than a receipt for a batch
-	return n.standing.placed && n.packs.KnownThrough()+sooner >= n.oldHorizon()
+	return (n.standing.placed || n.neverSigned()) && n.packs.KnownThrough() >= n.signedPacksUntil()
 }
 
 // holdsSignedPacks reports whether the node has each stripe that a certificate counts on.
-func (n *Node) holdsSignedPacks() bool {
-	return n.packs == nil || (n.knowsSignedPacks() && n.packs.KnownThrough() >= n.standing.target && !n.lacksStripes())
-}
+func (n *Node) holdsSignedPacks() bool { return n.knowsSignedPacks() && !n.lacksStripes() }
 
 // lacksStripes reports whether a stripe that a certificate counts on is lost, or yet to be checked, and the node does not owe
 // the shards in its place.
 func (n *Node) lacksStripes() bool {
-	return n.packs != nil && (!n.packs.HoldsSigned() || n.mustUnpack())
-}
-
-// stripesNeeded is how many members must hold a pack for it to be read, or zero if the group has none.
-func (n *Node) stripesNeeded() uint8 {
-	if n.packs == nil {
-		return 0
-	}
-	return n.packs.Needed()
+	return !n.packs.HoldsSigned() || n.mustUnpack()
 }

@@ -38,11 +38,14 @@ func (n *Node) horizonAt(newest wire.Slot) wire.Slot {
 // outlived reports whether the node has read every slot that could order a receipt from before its start.
 func (n *Node) outlived() bool { return n.standing.placed && n.follower.Head() >= n.oldHorizon() }
 
-// oldHorizon is the highest last slot for which a placed node may have signed before its start. It may then have
-// known a later slot than the sequencers named, as a gateway may.
+// oldNewest is the latest slot that a placed node may have known before its start. That may be later than the sequencers named.
+func (n *Node) oldNewest() wire.Slot {
+	return n.standing.target + wire.GrantedLife(n.cfg.Network.Params)/leadShare
+}
+
+// oldHorizon is the highest last slot for which it may then have signed.
 func (n *Node) oldHorizon() wire.Slot {
-	s, lead := &n.standing, wire.GrantedLife(n.cfg.Network.Params)/leadShare
-	return min(s.oldReceiptsUntil, n.horizonAt(s.target+lead))
+	return min(n.standing.oldReceiptsUntil, n.horizonAt(n.oldNewest()))
 }
 
 // postpone keeps a batch that lies beyond the horizon.

@@ -61,7 +61,7 @@ func (r *rig) awaitWhole(limit time.Duration) {
 }
 
 func TestAnUnreadableFileCostsOnlyItsOwnBatches(t *testing.T) {
-	r, _ := newArchivingRig(t, 2*8<<10)
+	r, _ := newRigWithArchives(t, false)
 	r.failReads(0, r.segmentFiles(0)[0])
 	r.Run(disklog.ScrubPause + 20*time.Second)
 	require.Positive(t, r.metric(0, "damaged_batches_total"))
@@ -70,7 +70,7 @@ func TestAnUnreadableFileCostsOnlyItsOwnBatches(t *testing.T) {
 }
 
 func TestShardsThatNoNodeCouldReadForAWhileAreNotLost(t *testing.T) {
-	r, _ := newArchivingRig(t, 1<<20)
+	r, _ := newRigWithArchives(t, false)
 	for i := range r.nodes {
 		r.failReads(i, r.segmentFiles(i)[0])
 	}
@@ -85,7 +85,7 @@ func TestShardsThatNoNodeCouldReadForAWhileAreNotLost(t *testing.T) {
 }
 
 func TestRecordsThatAnIndexHasForgottenAreFoundAgain(t *testing.T) {
-	r, _ := newArchivingRig(t, 0)
+	r, _ := newArchivingRig(t)
 	for i, n := range r.nodes {
 		r.changeIndex(i, func(u *update) {
 			for _, b := range r.sent[:20] {
@@ -100,7 +100,7 @@ func TestRecordsThatAnIndexHasForgottenAreFoundAgain(t *testing.T) {
 }
 
 func TestNewIndexesOverArchivesThatLookEmptyLoseNothing(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	var hidden []map[string][]byte
 	for i, n := range r.nodes {
 		r.dropIndex(i)
@@ -117,7 +117,7 @@ func TestNewIndexesOverArchivesThatLookEmptyLoseNothing(t *testing.T) {
 }
 
 func TestANewIndexDoesNotWaitForEverForADeadArchive(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	r.dropIndex(0)
 	all[0].Down = true
 	require.NoError(t, r.nodes[0].Start())
@@ -139,7 +139,7 @@ func TestALostArchiveDoesNotCountUntilAllOfItIsRebuilt(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, all := newArchivingRig(t, 0)
+			r, all := newArchivingRig(t)
 			r.cutRepair()
 			lose(r, all[0])
 			r.Run(30 * time.Second)
@@ -156,7 +156,7 @@ func TestALostArchiveDoesNotCountUntilAllOfItIsRebuilt(t *testing.T) {
 }
 
 func TestOneMissingFileHasAllOthersChecked(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	names := slices.Sorted(maps.Keys(all[0].Files))
 	delete(all[0].Files, names[0])
 	all[0].Files[names[2]] = all[0].Files[names[2]][:100]
@@ -166,7 +166,7 @@ func TestOneMissingFileHasAllOthersChecked(t *testing.T) {
 }
 
 func TestAnotherNodesSegmentsDoNotCountAsOwnShards(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	n := r.nodes[0]
 	n.Wipe()
 	require.NoError(t, n.Disk.FS.MkdirAll("data/shards", 0o700))
@@ -179,7 +179,7 @@ func TestAnotherNodesSegmentsDoNotCountAsOwnShards(t *testing.T) {
 }
 
 func TestARestoreEndsOnADiskThatItFills(t *testing.T) {
-	r, _ := newArchivingRig(t, 1<<20)
+	r, _ := newRigWithArchives(t, false)
 	r.dropIndex(0)
 	r.nodes[0].Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 30})
 	require.NoError(t, r.nodes[0].Start())
@@ -191,7 +191,7 @@ func TestARestoreEndsOnADiskThatItFills(t *testing.T) {
 }
 
 func TestAShardThatTheArchiveHasLostIsNotServedFromMemoryForLong(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	require.Len(t, r.ask(0, r.sent[0]).Shards, 1)
 	all[0].Down = true
 	r.Run(4 * time.Second)

@@ -47,7 +47,7 @@ func TestANewIndexKeepsTheShardsOfLostSlots(t *testing.T) {
 func TestANewIndexKeepsTheRepairOfArchivedRot(t *testing.T) {
 	r, all := newOldRig(t)
 	r.nodes[0].Kill()
-	r.nodes[0].Archiving.KeepBytes = 1 << 30
+	makeRoom(r.nodes[0])
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitReady(10*time.Second, 0)
 	all[0].Files[namesIn(all[0], "shards")[2]][100] ^= 1
@@ -62,7 +62,7 @@ func TestANewIndexKeepsTheRepairOfArchivedRot(t *testing.T) {
 	r.requireHoldsAll(0)
 }
 
-// The mended copies go back to the archive at once, so the disk does not show that the old page is out of date.
+// The mended copies have gone back to the archive, so the disk does not show that the old page is out of date.
 func TestANewIndexKeepsARepairThatHasGoneToTheArchive(t *testing.T) {
 	for name, loseIndex := range map[string]func(*rig){
 		"at a start":    (*rig).startWithoutIndex,
@@ -77,6 +77,7 @@ func TestANewIndexKeepsARepairThatHasGoneToTheArchive(t *testing.T) {
 			}
 			r.Run(20 * time.Second)
 			require.Positive(t, r.metric(0, "repaired_batches_total"))
+			r.age(4 * slotEvery)
 			require.Len(t, r.core(0).log.Segments(), 1)
 			loseIndex(r)
 			r.awaitReady(10*time.Second, 0)
@@ -148,7 +149,7 @@ func TestPagesThatAllCannotBeReadAreMadeAgain(t *testing.T) {
 }
 
 func TestARestoreTakesTheFilesOfEveryDiskOfTheSeat(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	n, archived := r.nodes[0], r.sent[:len(r.sent)/2]
 	all[0].Down = true
 	r.cutRepair()
@@ -171,7 +172,7 @@ func TestARestoreTakesTheFilesOfEveryDiskOfTheSeat(t *testing.T) {
 }
 
 func TestAnEmptiedNodeFindsWhatOnlyAnEarlierDiskOfTheSeatHasArchived(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	archived := r.sent[:len(r.sent)/2]
 	all[0].Down = true
 	r.cutRepair()
@@ -186,7 +187,7 @@ func TestAnEmptiedNodeFindsWhatOnlyAnEarlierDiskOfTheSeatHasArchived(t *testing.
 }
 
 func TestARestoreRaisesNoAlarmForALastSegmentThatWasRewrittenAfterTheBackup(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	require.NoError(t, r.core(0).log.Roll())
 	r.send(r.seal(8))
 	r.Run(time.Second)
@@ -205,8 +206,9 @@ func TestARestoreRaisesNoAlarmForALastSegmentThatWasRewrittenAfterTheBackup(t *t
 	r.cutOff(0, wire.RoleSequencer) // as while the sequencers await their recovery
 	r.startWithoutIndex()
 	require.NoError(t, r.core(0).log.Roll()) // as at its next batch
-	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.core(0).log.Archived(open) }))
+	r.Run(10 * time.Second)
 	r.Filter = nil
+	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.core(0).log.Archived(open) }))
 	r.awaitReady(20*time.Second, 0)
 	r.Run(3 * flushEvery)
 	r.requireHoldsAll(0)

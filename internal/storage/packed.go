@@ -41,9 +41,6 @@ func (x *index) orderedPacks() (all []packing.Ordered, _ error) {
 
 // planPacks gives a round the packs that the index lacks, and says how far their stripes are held.
 func (n *Node) planPacks(r *round) {
-	if n.packs == nil {
-		return
-	}
 	packedTo := n.books.checkpoint.PackedTo
 	r.packs = n.packs.After(packedTo)
 	r.packs = r.packs[:min(len(r.packs), packsAtOnce)]
@@ -63,7 +60,7 @@ func (n *Node) planPacks(r *round) {
 
 // mustUnpack reports whether the index still relies on a broken pack.
 func (n *Node) mustUnpack() bool {
-	return n.packs != nil && slices.ContainsFunc(n.packs.Broken(), func(s slots) bool {
+	return slices.ContainsFunc(n.packs.Broken(), func(s slots) bool {
 		return n.books.checkpoint.Packed.Overlaps(slots{After: max(s.After, n.seatAdded()), Until: s.Until})
 	})
 }

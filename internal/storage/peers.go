@@ -220,6 +220,6 @@ func (n *Node) redundancy() (r redundancy, known bool) {
 		}
 	}
 	group := n.cfg.Network.Group(n.group)
-	r.critical = r.critical || group.Size()-r.lacking < int(n.stripesNeeded())+group.Absent
+	r.critical = r.critical || group.Size()-r.lacking < int(n.packs.Needed())+group.Absent
 	return r, true
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestANodeWithAnEmptiedArchiveSignsButIsNotReadyUntilItHasRebuilt(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	r.cutShards()
 	clear(all[0].Files)
 	for range 2 {
@@ -29,7 +29,7 @@ func TestANodeWithAnEmptiedArchiveSignsButIsNotReadyUntilItHasRebuilt(t *testing
 }
 
 func TestANodeWhoseArchiveNeverAnswersAgainIsNotReady(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	clear(all[0].Files)
 	all[0].Down = true
 	r.Run(time.Minute)
@@ -229,7 +229,7 @@ func TestAnOldDiskIsNotReadyWithoutABatchWhoseCertificateLeavesOutItsReceipt(t *
 }
 
 func TestARunningNodeSaysThatItLacksWhatItsArchiveHasLost(t *testing.T) {
-	r, all := newArchivingRig(t, 0)
+	r, all := newArchivingRig(t)
 	lacks := func() (is bool) {
 		r.core(0).Respond(new(wire.AskLogState), func(m wire.Message) { is = m.(*wire.LogState).Lacks })
 		return is

@@ -49,7 +49,10 @@ func (f *frailIndex) Get(key []byte) ([]byte, error) {
 
 func newFrailRig(t *testing.T) (*rig, *frailIndex) {
 	index := new(frailIndex)
-	return newRigWith(t, 1, index.start), index
+	return newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+		cfg.Archiving.Packing.RangeSlots = 1 // waste does not wait for packs that are behind
+		return index.start(cfg)
+	}), index
 }
 
 func TestADamagedIndexIsMadeAgainWithoutFetching(t *testing.T) {

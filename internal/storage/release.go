@@ -30,9 +30,9 @@ func (u usage) allReleasable(releasable spans.Set[wire.Slot]) bool {
 }
 
 // awaitsPacks reports whether shards stay where they are until they are packed. They do while there is room, or packs keep up.
-// A shard that has gone to the archive stays there for good.
+// They may be far behind, as while the long history of an earlier release is packed, and the network must go on meanwhile.
 func (n *Node) awaitsPacks() bool {
-	return n.cfg.Archiving.Packing.On && !n.room.Full() && (!n.room.Tight() || !n.packs.Behind())
+	return !n.room.Full() && (!n.room.Tight() || !n.packs.Behind())
 }
 
 // keptFrom is the first of the newest segments, which stay though they are packed, since they are quicker to read.
@@ -46,9 +46,9 @@ func (n *Node) keptFrom() disklog.Segment {
 
 // releaseOn takes the next step without waiting for a tick. Every segment goes this way, so small ones could not keep up otherwise.
 func (n *Node) releaseOn() {
-	if u := &n.upkeep; n.packs != nil && u.compactAt != 0 {
+	if u := &n.upkeep; u.compactAt != 0 {
 		n.compact()
-	} else if n.packs != nil && u.emptied != 0 {
+	} else if u.emptied != 0 {
 		n.settle()
 	}
 }

@@ -147,6 +147,8 @@ func (r *rig) sequence(self *sim.Node, from wire.NodeID, m wire.Message) {
 		}
 		r.feeds[from].after, r.feeds[from].wake = m.After, m.Wake
 		r.push(from)
+	case *wire.AskPacked:
+		self.Send(&wire.Packed{Slot: wire.Slot(len(r.slots))}, from)
 	case *wire.AskSlice:
 		if m.Slot == 0 {
 			m.Slot = wire.Slot(len(r.slots))

@@ -209,7 +209,7 @@ func (n *Node) finishRead(r *read, err error) {
 
 // reply asks the packs for what the node has no shard of.
 func (n *Node) reply(r *read) {
-	if n.packs != nil && r.bytes < maxAnswerBytes {
+	if r.bytes < maxAnswerBytes {
 		n.packs.Complete(r.from, r.ask.Sections, r.answers, func() { n.sendAnswers(r) })
 	} else {
 		n.sendAnswers(r)

@@ -37,15 +37,16 @@ type books struct {
 	leaptTo    wire.Slot
 	written    disklog.Position // past the last durable record
 
-	running   *round
-	failed    bool // the running round, which is tried again at the next tick
-	waited    int  // ticks, for the running round
-	readers   int  // Works that use the index beside it
-	again     bool
-	awaited   bool // a gateway has asked about a slot that is not settled
-	reachAt   int  // the tick from which a round writes reachFile again
-	flushed   time.Time
-	unflushed bool // batches or debts
+	running      *round
+	failed       bool // the running round, which is tried again at the next tick
+	waited       int  // ticks, for the running round
+	readers      int  // Works that use the index beside it
+	again        bool
+	awaited      bool      // a gateway has asked about a slot that is not settled
+	askedThrough wire.Slot // of which a guard has last asked
+	reachAt      int       // the tick from which a round writes reachFile again
+	flushed      time.Time
+	unflushed    bool // batches or debts
 
 	checkpoint checkpoint
 	complete   wire.Slot
@@ -79,9 +80,8 @@ type round struct {
 	reach, closed      wire.Slot // for reachFile and closedFile, if not zero
 	from, scrubAt      disklog.Position
 	emptied            disklog.Segment // to be deleted, if not zero
-	seal               disklog.Segment // to be sealed, if it is the open one
 	keptFrom           disklog.Segment // the first that stays though it is packed
-	awaitsPacks        bool
+	packsKeepUp        bool
 	packs              []packing.Ordered
 	broken             spans.Set[wire.Slot]
 	striped            wire.Slot
@@ -98,8 +98,7 @@ type round struct {
 	freed        bool // the emptied segment
 	complete     wire.Slot
 	wasteful     disklog.Segment
-	turns        turns
-	sealed       bool     // the last segment, so that it can be compacted or archived
+	sealed       bool     // the last segment, so that it can be compacted
 	settlings    []*batch // the originals of held
 }
 
@@ -195,8 +194,7 @@ func (n *Node) settle() {
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
-	r.seal, n.upkeep.seal = n.upkeep.seal, 0
-	r.flush = r.emptied != 0 || r.seal != 0 || (due && !n.writer.Full())
+	r.flush = r.emptied != 0 || (due && !n.writer.Full())
 	if n.newest() > n.reach && n.ticks >= k.reachAt {
 		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
 	}
@@ -253,7 +251,7 @@ func (n *Node) plan() *round {
 		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
 		headMark:     n.follower.Mark(),
 		writeOffFrom: n.nextWriteOff(), roomToCompact: n.roomToCompact(),
-		changes: k.changes, life: n.cfg.Network.Params.BatchLife, keptFrom: n.keptFrom(), awaitsPacks: n.awaitsPacks(),
+		changes: k.changes, life: n.cfg.Network.Params.BatchLife, keptFrom: n.keptFrom(), packsKeepUp: !n.room.Full() && !n.packs.Behind(),
 	}
 	if k.checkpoint.scanning() || k.awaitsLeap {
 		r.head, r.headMark = 0, follower.Mark{}
@@ -318,12 +316,7 @@ func (n *Node) run(r *round) (err error) {
 		if r.wasteful, err = x.wasteful(n.log, r); err != nil {
 			return err
 		}
-		if n.cfg.Archiving.Archive != nil {
-			if r.turns, err = x.turns(); err != nil {
-				return err
-			}
-		}
-		if open := n.log.End().Segment(); open != 0 && (r.wasteful == open || r.seal == open) {
+		if open := n.log.End().Segment(); open != 0 && r.wasteful == open {
 			r.wasteful, r.sealed = 0, n.log.Roll() == nil // a failure comes up again at the next append
 		}
 	}
@@ -384,9 +377,7 @@ func (n *Node) conclude(r *round) {
 	k := &n.books
 	if r.flush {
 		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
-		if n.flushed(r); r.sealed && r.seal != 0 { // others wait for that segment, which the next flush settles
-			k.flushed = time.Time{}
-		}
+		n.flushed(r)
 	}
 	if r.dropErr != nil {
 		n.cfg.Log.Warn("deleting a rewritten segment failed; trying again later", "error", r.dropErr)

@@ -21,9 +21,10 @@
 //
 // A record that cannot be read becomes a debt, but its location and its file stay until a new copy is durable.
 //
-// Settled segments may move to an archive. Their positions hold there too, and their entries follow them (pages.go).
+// The group turns its history into packs (package packing), and the node keeps a stripe of each in place of its shards: see held.go,
+// packed.go and release.go.
 //
-// A node that makes packs (package packing) keeps a stripe of each in place of its shards: see held.go, packed.go and release.go.
+// Segments go to the archive only where no pack can take them. Their positions hold there too (archive.go, pages.go).
 package storage
 
 import (
@@ -64,7 +65,7 @@ type Node struct {
 	index    *index
 	follower *follower.Follower
 	fetcher  *retrieval.Fetcher
-	packs    *packing.Core // or nil
+	packs    *packing.Core
 	feeder   *feeding.Feeder
 	metrics  *metrics
 	pairs    *sig.Pairs
@@ -228,6 +229,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 		n.foundSlice(from, &m.ProvenSlice)
 	case *wire.AskFitness:
 		n.books.awaited = n.books.awaited || n.books.complete < m.Slot
+		n.books.askedThrough = min(m.Slot, n.newest())
 		n.cfg.Send(n.fitness(m), from)
 	case *wire.AskHead:
 		n.cfg.Send(&wire.Head{Slot: n.reached(), Clock: wire.TimeOf(n.cfg.Clocks().Wall), Signs: n.standing.signing && !n.diskHung()}, from)
@@ -238,9 +240,7 @@ func (n *Node) Receive(from wire.NodeID, m wire.Message) {
 	case *wire.OpenBatches:
 		n.hearGateway(from, m)
 	}
-	if n.packs != nil {
-		n.packs.Receive(from, m)
-	}
+	n.packs.Receive(from, m)
 }
 
 // EndTurn implements node.Core.
@@ -256,9 +256,8 @@ func (n *Node) EndTurn() time.Time {
 	gatherUntil := n.gathering.endTurn(now, n.follower.Beat())
 	n.writer.Pause(!gatherUntil.IsZero())
 	n.signAhead()
-	if n.reviewHorizon(); n.packs != nil {
-		n.packs.EndTurn()
-	}
+	n.reviewHorizon()
+	n.packs.EndTurn()
 	return timing.Earliest(gatherUntil, n.tickAt.Add(tickSlack))
 }
 
@@ -305,8 +304,7 @@ func (n *Node) tick() {
 	n.sweepOn()
 	n.reviewArchiveNeed()
 	n.salvageStep()
-	if n.compact(); n.packs != nil {
-		n.packs.Tick()
-	}
+	n.compact()
+	n.packs.Tick()
 	n.observe()
 }

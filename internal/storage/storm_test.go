@@ -12,7 +12,7 @@ import (
 
 // passingFaults hits any number of nodes with faults that destroy no byte, so all must be mended once they end.
 func passingFaults(t *testing.T, seed uint64) {
-	r, all := newArchivingRig(t, int64(seed%3)*16<<10)
+	r, all := newArchivingRig(t)
 	if seed >= 4 {
 		r.age(2 * time.Second) // so that there are pages
 	}

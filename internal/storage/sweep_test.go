@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -16,7 +15,7 @@ import (
 func (r *rig) archiveFirst() *sim.Archive {
 	archive := sim.NewArchive()
 	r.nodes[0].Kill()
-	r.nodes[0].Archiving = node.Archiving{Archive: archive, SegmentBytes: 8 << 10}
+	r.nodes[0].Archiving, r.nodes[0].Tight = behind(archive), true
 	require.NoError(r.t, r.nodes[0].Start())
 	r.load(time.Second)
 	r.Run(flushEvery + 2*time.Second)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestARecordThatIsClaimedAndFoundUnreadableInOneRoundIsOwed(t *testing.T) {
-	r, _ := newArchivingRig(t, 0)
+	r, _ := newArchivingRig(t)
 	r.cutOff(0, wire.RoleSequencer) // so that the records of its new index stay unclaimed
 	r.dropIndex(0)
 	require.NoError(t, r.nodes[0].Start())

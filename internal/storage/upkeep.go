@@ -34,9 +34,6 @@ type upkeep struct {
 
 	compactAt disklog.Position // zero unless a segment is being copied
 	emptied   disklog.Segment  // copied, and waiting for a round to delete it
-
-	turns turns
-	seal  disklog.Segment // the open one, once its turn for the archive has come
 }
 
 // wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
@@ -56,7 +53,6 @@ func (x *index) wasteful(log *disklog.Log, r *round) (disklog.Segment, error) {
 		} else if log.Archived(segment) {
 			forget.forget(segment)
 			forget.checkpoint.Archived = max(forget.checkpoint.Archived, segment)
-			forget.checkpoint.Passed = max(forget.checkpoint.Passed, u.Oldest)
 		}
 		return true
 	})
@@ -71,7 +67,7 @@ func (x *index) wasteful(log *disklog.Log, r *round) (disklog.Segment, error) {
 		}
 		u := usages[segment]
 		packed := segment < min(settled, r.keptFrom) && u.allReleasable(releasable)
-		waits := r.awaitsPacks && !u.Damaged && u.Dead < u.Live // its copies would soon go anyway
+		waits := r.packsKeepUp && !u.Damaged && u.Dead < u.Live // its copies would soon go anyway
 		due := !waits && u.Live <= r.roomToCompact && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
 		if segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, r.oldReceiptsExpired) && (packed || (due && u.worthCompacting(log, segment))) {
 			return segment, err
@@ -92,7 +88,7 @@ func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
 
 func (n *Node) flushed(r *round) {
 	u := &n.upkeep
-	if u.settled, u.turns = r.from.Segment(), r.turns; r.emptied != 0 {
+	if u.settled = r.from.Segment(); r.emptied != 0 {
 		u.emptied = 0
 	}
 	// Compacting copies only what is settled. It reads only the disk, and would take an archived segment for an empty one.

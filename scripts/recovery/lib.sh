@@ -120,8 +120,8 @@ status() { "$H" status --nodes --timeout 5s 2>&1 | sed -n '/^The network/,$p' | 
 successor() { "$H" keygen "net/nodes/$1" --address "127.0.0.1:$2" --genesis net/genesis.json "${@:3}" 2> /dev/null; }
 # audit_shows TEXT: the audit passes, and lists an act.
 audit_shows() { "$H" audit > said 2>&1 && grep -q "$1" said || wrong "the audit fails, or lacks \"$1\": $(brief 600 < said)"; }
-# make_packs: turns them on in every storage node.
-make_packs() { local n; for n in $STORAGE; do sed -i '1i packs = true' "net/nodes/$n/node.toml"; done; }
+# packed SLOT: the log has ordered a pack of it.
+packed() { [ "$(metric storage-0 packs_slot)" -ge "$1" ]; }
 # release_shards: goes on paying until storage has deleted every segment of shards that it has now.
 release_shards() { within 240 all_gone net/nodes/storage-*/data/shards/*.log || die "the shards were not released"; }
 all_gone() { local file; pay 100 2 filler; for file in "$@"; do [ ! -e "$file" ] || return 1; done; }

@@ -40,6 +40,12 @@ func Rebuild(_ wire.Thresholds, holders int) int { return holders }
 // SureRebuild leaves storage those though every liar's answer is false.
 func SureRebuild(t wire.Thresholds, holders int) int { return holders + t.Liars }
 
+// SureRebuildOrQuorum is no more than a group works with. Were it more, absent members could never be done without. Packs
+// still bear their margin: it takes more faults than that for the liars' answers to hide a loss.
+func SureRebuildOrQuorum(t wire.Thresholds, holders int) int {
+	return min(SureRebuild(t, holders), t.Quorum)
+}
+
 // Replaces reports whether a change takes a sequencer's or a storage node's seat from its key, and so gives up that node's data.
 func Replaces(n *wire.Network, seat *wire.SeatChange) bool {
 	if seat == nil || seat.Role == wire.RoleGateway {
@@ -118,12 +124,20 @@ func (p *Poll) Check(need Need) (bool, error) {
 	return true, nil
 }
 
+// CheckReplacement is Check for a storage seat whose node's data is to be given up.
+func (p *Poll) CheckReplacement() (bool, error) {
+	if p.HolderUnfit() {
+		return p.Check(SureRebuildOrQuorum)
+	}
+	return p.Check(SureRebuild)
+}
+
 // holders is how many of a storage group's first seats rebuild all that was saved while it had that size. If enough are fit for its
 // batches, more than may lie have said whether it has packs.
 func (p *Poll) holders(size int) int {
 	t := p.cfg.Network.GroupThresholds(size)
 	if p.packed.Count() > t.Liars {
-		return max(t.Shards(), size-pack.MarginAt(size, t))
+		return pack.Holders(size, t)
 	}
 	return t.Shards()
 }

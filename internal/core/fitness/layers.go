@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -29,7 +30,7 @@ func LayersOf(n *wire.Network, topic wire.ChainID) []Layer {
 		if slices.Contains(n.GroupsInUse(), group) {
 			layer.Needed = c.Quorum
 		} else if n.EverUsed(group) {
-			layer.Needed = SureRebuild(c.Thresholds, c.Shards())
+			layer.Needed = SureRebuildOrQuorum(c.Thresholds, pack.Holders(c.Size(), c.Thresholds))
 		}
 		layers = append(layers, layer)
 	}

@@ -54,13 +54,8 @@ type Archiving struct {
 	Packing Packing
 }
 
-// Packing says whether a storage node turns history into packs.
+// Packing is the pace at which a storage node turns history into packs.
 type Packing struct {
-	// On has it build, vouch for and sign packs, and delete the shards that ordered packs cover. It then archives shards only when its
-	// disk is short of room and packing is behind. That keeps half the bytes or less. It is off because it deletes users' data, and nobody but its author has
-	// tried to lose any. Turn it on, in every node of a group, only where the data may be lost, until that has been done.
-	// journal/packs.md has the design, and what remains.
-	On bool
 	// RangeSlots and Patience replace the usual length of a pack and of a builder's turn, unless they are zero. Only tests set them.
 	// RangeSlots must be a power of two, and the same in all nodes.
 	RangeSlots wire.Slot

@@ -27,11 +27,13 @@ func (m *seatFitness) Check() (bool, error) {
 		}
 		return true, nil
 	case !m.storageNodeGone():
-		return m.poll.Check(fitness.Quorum)
+		if passed, err := m.poll.Check(fitness.Quorum); !passed || seat.Role != wire.RoleStorage || !fitness.Replaces(n, seat) {
+			return passed, err
+		}
 	case !fitness.Replaces(n, seat): // the node has only moved, so its shards still count
 		return m.poll.Check(fitness.Rebuild)
 	}
-	passed, err := m.poll.Check(fitness.SureRebuild)
+	passed, err := m.poll.CheckReplacement()
 	if err != nil {
 		err = fmt.Errorf(`%w. Start them, or if they are gone for good, use "harborline recover"`, err)
 	}

@@ -122,15 +122,22 @@ func (n *network) transfer(count int) {
 	}
 }
 
-// awaitArchived waits until each log has only its newest segment on the disk.
+// awaitArchived sends transfers until each segment that is on a disk now has gone, to the archive or into a pack.
 func (n *network) awaitArchived() {
+	var files []string
 	for role, log := range map[wire.Role]string{wire.RoleStorage: "shards", wire.RoleSequencer: "slots"} {
 		for _, node := range n.of(role) {
-			require.Eventually(n.t, func() bool {
-				files, _ := filepath.Glob(filepath.Join(node.DataDir(), log, "*.log"))
-				return len(files) == 1 && filepath.Base(files[0]) > "0000000003"
-			}, time.Minute, 50*time.Millisecond, node.Name)
+			own, _ := filepath.Glob(filepath.Join(node.DataDir(), log, "*.log"))
+			require.NotEmpty(n.t, own)
+			files = append(files, own...)
 		}
+	}
+	for until := time.Now().Add(5 * time.Minute); len(files) > 0; n.transfer(10) {
+		require.True(n.t, time.Now().Before(until), "these stay: %v", files)
+		files = slices.DeleteFunc(files, func(file string) bool {
+			_, err := os.Stat(file)
+			return err != nil
+		})
 	}
 }
 
@@ -203,8 +210,9 @@ func TestANetworkOnAFolder(t *testing.T) {
 		return func() { require.NoError(t, os.Rename(dir+".away", dir)) }
 	})
 
-	files, err := fs.Glob(os.DirFS(dir), "*/storage-*/shards/*.log")
+	files, err := fs.Glob(os.DirFS(dir), "*/storage-*/packs/*/*.stripe")
 	require.NoError(t, err)
+	require.NotEmpty(t, files)
 	invert := func() {
 		for _, file := range files {
 			data, err := os.ReadFile(filepath.Join(dir, file))
@@ -222,7 +230,7 @@ func TestANetworkOnAFolder(t *testing.T) {
 	for _, node := range n.of(wire.RoleStorage) {
 		require.NoError(t, node.Start())
 	}
-	n.transfer(1) // a node whose scrub has met the damage is rightly not ready, but takes part
+	n.transfer(1) // a node that has met the damage is rightly not ready, but takes part
 	failed := n.audit(6, "--timeout", "2s", "--parallel", "64")
 	require.Len(t, failed.Problems, audit.MaxProblems)
 	require.Equal(t, audit.Unreadable, failed.Problems[0].Kind)

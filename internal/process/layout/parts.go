@@ -125,12 +125,8 @@ func read(dir string) (f *Folder, next bool, err error) {
 // Archiving opens the archive of the folder's settings, if they have one. Each seat of each network has a part of its
 // own there.
 func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
-	packing := node.Packing{On: f.Settings.Packs}
-	if packing.On && f.Self.Role != wire.RoleStorage {
-		return a, fmt.Errorf("%s: packs: only storage nodes make them; remove the line", SettingsPath(f.Dir))
-	}
 	if f.Settings.Archive == nil {
-		return node.Archiving{Packing: packing}, nil
+		return a, nil
 	}
 	if f.Self.Role == wire.RoleGateway {
 		return a, fmt.Errorf("%s: archive: a gateway stores nothing; remove the table", SettingsPath(f.Dir))
@@ -145,7 +141,7 @@ func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
 	if a, err = f.Settings.Archive.Open(ctx, f.Home, f.Self, prefixOf); err != nil {
 		return a, fmt.Errorf("%s: %w", SettingsPath(f.Home), err)
 	}
-	if a.Packing = packing; f.Network.Genesis.Drill { // whose settings may still name the real network's archive
+	if f.Network.Genesis.Drill { // whose settings may still name the real network's archive
 		a.Archive, a.PartOf = archive.Overlay(ctx, a.Archive, DrillArchiveDir(f.Dir)), nil
 	}
 	return a, nil

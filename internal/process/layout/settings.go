@@ -21,8 +21,6 @@ type Settings struct {
 	API    string `toml:"api,omitempty" comment:"The address for clients."`
 	Admin  string `toml:"admin" comment:"The address for metrics and health. On loopback it serves profiles too."`
 	Zone   string `toml:"zone,omitempty" comment:"The nodes of one zone may all fail at once."`
-	// Packs is node.Packing's On.
-	Packs bool `toml:"packs,omitempty"`
 	// Clients are a gateway's terms. Once read, its paths start from the working directory.
 	Clients *access.Settings `toml:"clients,omitempty"`
 	Shared  bool             `toml:"shared,omitempty" comment:"This executor runs each chain that lists its key and has a folder in seats/."`

@@ -26,6 +26,9 @@ func batchMargin(size int, t wire.Thresholds) int {
 	return t.Quorum - holders
 }
 
+// Holders is how many of a group's first seats rebuild all that was saved while it had that size, packed or not.
+func Holders(size int, t wire.Thresholds) int { return max(t.Shards(), size-MarginAt(size, t)) }
+
 // Signers is how many receipts certify a pack of a group that needs so many stripes. Being a quorum, they include an honest node.
 func Signers(group *wire.Committee, needed uint8) int {
 	return max(int(needed)+Margin(group), group.Quorum)

@@ -28,6 +28,7 @@ type catalog struct {
 	words   [wire.MaxMembers]wire.Packed // the latest, by sequencer
 	through wire.Slot                    // no slot up to here has ordered a pack that the list lacks
 
+	askedAt  wire.Slot // the newest, when the node last asked out of turn
 	walking  bool
 	walkedAt int // the tick of the last step back
 }
@@ -74,11 +75,25 @@ func (c *Core) Learning() bool {
 	return (g.walking || g.through == 0) && c.ticks-g.walkedAt < 2*blockPatience
 }
 
-// askPacked asks once a second, and at each tick while a certificate is on its way.
+// askPacked asks once a second, and at each tick while the node waits for the answer.
 func (c *Core) askPacked() {
-	if c.ticks%ticksPerSecond == 1 || c.turns.certifiedAt == c.ticks-1 {
+	if c.ticks%ticksPerSecond == 1 || c.turns.certifiedAt == c.ticks-1 || c.awaitsWord() {
 		c.cfg.Send(new(wire.AskPacked), c.cfg.Network.Sequencers().Nodes...)
 	}
+}
+
+// askAwaited keeps a node that has started from waiting for a tick before it is ready.
+func (c *Core) askAwaited() {
+	if _, newest := c.host.Slots(); newest != c.catalog.askedAt && c.awaitsWord() {
+		c.catalog.askedAt = newest
+		c.cfg.Send(new(wire.AskPacked), c.cfg.Network.Sequencers().Nodes...)
+	}
+}
+
+func (c *Core) awaitsWord() bool {
+	_, newest := c.host.Slots()
+	awaited := c.host.Awaited()
+	return c.catalog.through < awaited && (newest >= awaited || c.catalog.through == 0)
 }
 
 func (c *Core) hearPacked(sequencer uint8, m *wire.Packed) {

@@ -180,10 +180,14 @@ func (c *Core) receiptLife() (newest, life wire.Slot) {
 func (c *Core) renewReceipts() {
 	newest, life := c.receiptLife()
 	for o := range c.offers() {
-		if own := &o.receipts[c.position]; o.shelved && own.Until < newest+life-life/4 && c.signs() {
+		own := &o.receipts[c.position]
+		if o.shelved && own.Until < newest+life-life/4 && c.signs() {
 			own.Index, own.Until = c.position, newest+life
 			own.Signature = c.cfg.Key.Sign(o.pack.ReceiptDigest(c.cfg.Network, own.Until))
 			c.turns.news, c.turns.due = true, true
+		}
+		if o.shelved && own.Until != 0 { // or a log without batches could outrun every receipt
+			c.host.Wake(own.Until - (life - life/4) + 1)
 		}
 	}
 }

@@ -13,7 +13,7 @@
 //   - A voucher is signed only for a draft that has passed pack.Stripes.Verify on this node's own disk.
 //   - A receipt is signed only for a pack with its vouchers, whose stripe this start has read back from where it is kept.
 //   - A receipt expires after ReceiptLife. So once KnownThrough is that far past a start, the node knows of every pack that it has
-//     signed for.
+//     signed for. So it does if no unpacked range had ended by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
 //   - A stripe counts as held only once it has been read, and no longer after any read of it has failed (held.go).
 //   - Every chunk is checked against the pack's root before it is used or served (chunks.go).
@@ -46,6 +46,10 @@ const (
 type Host interface {
 	// Slots returns the last one that the node has read, and the newest that it knows to be final.
 	Slots() (head, newest wire.Slot)
+	// Wake has the node read a slot as soon as that is final, though it may have no batch.
+	Wake(wire.Slot)
+	// Awaited is the slot through which the node is waiting to know of every ordered pack.
+	Awaited() wire.Slot
 	// Signs reports whether the node has caught up, and can write.
 	Signs() bool
 	// Unpacked has the slots of ordered packs whose shards the node keeps all the same.
@@ -104,7 +108,7 @@ func Start(cfg node.Config, host Host, ordered []Ordered, heldThrough wire.Slot)
 func (c *Core) members() *wire.Committee { return c.cfg.Network.Group(c.group) }
 
 func (c *Core) signs() bool {
-	return c.cfg.Archiving.Packing.On && c.cfg.Network.EverUsed(c.group) && c.host.Signs()
+	return c.cfg.Network.EverUsed(c.group) && c.host.Signs()
 }
 
 // Receive takes any message, and ignores those that are not about packs.
@@ -155,6 +159,7 @@ func (c *Core) Tick() {
 // EndTurn starts what has become due, and tells the group of any news.
 func (c *Core) EndTurn() {
 	t := &c.turns
+	c.askAwaited()
 	if len(t.ranges) > 0 {
 		c.reviewEpoch()
 		c.renewReceipts()

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/codec"
@@ -171,7 +171,7 @@ func TestStripesStayOnTheDisksOfNodesThatCrowdAnArchive(t *testing.T) {
 func TestTheGuardOnReplacementsCountsStripes(t *testing.T) {
 	r := newRig(t, 12)
 	r.release(1, 1000)
-	spares := func(need fitness.Need) (passed bool) {
+	spares := func(check func(*fitness.Poll) (bool, error)) (passed bool) {
 		poll := fitness.NewPoll(r.cfg, r.nodes[0].ID, wire.AskFitness{Request: uint64(r.Elapsed()), Slot: r.head})
 		r.hear = func(from wire.NodeID, m wire.Message) {
 			if answer, is := m.(*wire.Fitness); is {
@@ -180,13 +180,17 @@ func TestTheGuardOnReplacementsCountsStripes(t *testing.T) {
 		}
 		var err error
 		for ; !passed && err == nil; r.Run(250 * time.Millisecond) {
-			r.gateway.Do(func() { passed, err = poll.Check(need) })
+			r.gateway.Do(func() { passed, err = check(poll) })
 		}
 		return passed
 	}
 	for others := 11; others >= 6; others-- {
-		require.Equal(t, others >= 10, spares(fitness.SureRebuild), "with %d others", others)
-		require.Equal(t, others >= 7, spares(fitness.Rebuild), "with %d others", others)
+		require.Equal(t, others >= 10, spares((*fitness.Poll).CheckReplacement), "with %d others", others)
+		require.Equal(t, others >= 7, spares(func(p *fitness.Poll) (bool, error) { return p.Check(fitness.Rebuild) }), "with %d others", others)
+		r.nodes[0].Isolated = true
+		require.Equal(t, others >= 9, spares((*fitness.Poll).CheckReplacement), "a node that is gone, with %d others", others)
+		r.nodes[0].Isolated = false
+		r.Run(2 * time.Second)
 		r.nodes[others].Crash()
 	}
 }
@@ -254,24 +258,27 @@ func TestShardsThatAreStillThereOutliveTheirBrokenPack(t *testing.T) {
 	r.readBack()
 }
 
-func TestArchivedShardsArePackedOnceTheSwitchIsOn(t *testing.T) {
-	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.Packing.On = false })
+func TestArchivedShardsArePackedOncePacksCatchUp(t *testing.T) {
+	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Tight = 8, true })
+	r.Filter = dropping[*wire.PackOffers]
+	r.await("packs are behind", func() bool { return r.head > r.packed()+9*8 })
 	r.save(20, 200_000)
 	r.await("shards are archived", func() bool { return len(archiveOf(r.nodes[4]).Files) > 10 })
-	require.Zero(t, r.packed())
+	require.Less(t, r.packed(), r.batches[0].slot)
 	var old []map[string][]byte
 	for _, n := range r.nodes {
-		old, n.Archiving.Packing.On = append(old, maps.Clone(archiveOf(n).Files)), true
-		r.restart(n)
+		old = append(old, maps.Clone(archiveOf(n).Files))
 	}
+	r.Filter = nil
 	r.awaitPacked()
 	r.Run(10 * time.Second)
 	for i, n := range r.nodes {
 		for name, file := range old[i] {
 			require.Equal(t, file, archiveOf(n).Files[name], "no file of the old archive is touched")
-			delete(archiveOf(n).Files, name)
+			if !strings.HasSuffix(name, ".stripe") {
+				delete(archiveOf(n).Files, name)
+			}
 		}
-		n.Archiving.Packing.On = false
 		r.restart(n)
 	}
 	r.readBack()
@@ -280,19 +287,13 @@ func TestArchivedShardsArePackedOnceTheSwitchIsOn(t *testing.T) {
 
 func TestATightDiskArchivesShardsOnlyOncePacksAreBehind(t *testing.T) {
 	r := newRig(t, 4, func(n *sim.Node) {
-		n.Archiving.Packing.RangeSlots = 16
-		n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
+		n.Archiving.Packing.RangeSlots, n.Tight = 16, true
 	})
 	n := r.nodes[0]
 	r.Run(10 * time.Second) // for the packs of the quick slots that follow a start
 	r.release(4, 100_000)
 	require.Len(t, stripesOf(n), len(archiveOf(n).Files))
-	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if _, is := m.(*wire.PackCertificate); is {
-			return nil
-		}
-		return m
-	}
+	r.Filter = dropping[*wire.PackCertificate]
 	r.save(4, 100_000)
 	r.await("shards are archived", func() bool { return len(stripesOf(n)) < len(archiveOf(n).Files) })
 }

@@ -65,7 +65,7 @@ func newRig(t *testing.T, size int, edits ...func(*sim.Node)) *rig {
 		case wire.RoleStorage:
 			n := r.Add(id, storage.Start)
 			n.Archiving = node.Archiving{
-				Archive: sim.NewArchive(), SegmentBytes: 64 << 10, Packing: node.Packing{On: true, RangeSlots: rangeSlots, Patience: patience},
+				Archive: sim.NewArchive(), SegmentBytes: 64 << 10, Packing: node.Packing{RangeSlots: rangeSlots, Patience: patience},
 			}
 			for _, edit := range edits {
 				edit(n)
@@ -211,6 +211,14 @@ func (r *rig) readBack() {
 		}
 	})
 	r.await("every section is read back", func() bool { return open == 0 })
+}
+
+// dropping is a Filter that loses one kind of message.
+func dropping[M wire.Message](_, _ *sim.Node, m wire.Message) wire.Message {
+	if _, is := m.(M); is {
+		return nil
+	}
+	return m
 }
 
 func archiveOf(n *sim.Node) *sim.Archive { return n.Archiving.Archive.(*sim.Archive) }

@@ -80,6 +80,9 @@ func (c *Core) reviewRanges() {
 	}
 }
 
+// NextEnd is the last slot of the first range that no known pack has. Nobody signs for a pack of a range before that has ended.
+func (c *Core) NextEnd() wire.Slot { return c.rangeEnd(c.catalog.packed() + 1) }
+
 // Behind reports whether more ranges wait than are worked on at once.
 func (c *Core) Behind() bool {
 	head, _ := c.host.Slots()

@@ -62,8 +62,6 @@ type Options struct {
 	SlotMicros uint32
 	// SharedGroups is as in a Fleet.
 	SharedGroups uint8
-	// Packs turns on the storage nodes' setting of that name.
-	Packs bool
 	// NewEVM is needed if the workload has EVM chains.
 	NewEVM NewEVM
 }

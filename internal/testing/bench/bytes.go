@@ -28,23 +28,21 @@ import (
 const packPatience = 2 * time.Minute
 
 // archivedLogs are the folders of a node's data whose segments all go to its archive in time.
-var archivedLogs = []string{"shards", "slots", "history"}
+var archivedLogs = []string{"slots", "history"}
 
 func (l *localRun) archiveOf(node *localnet.Node) string {
 	return filepath.Join(l.dir, "archives", filepath.Base(node.Dir))
 }
 
-// configure gives the nodes their archives, from which they keep nothing back, and has storage make packs.
+// configure gives the nodes their archives, from which they keep nothing back.
 func (l *localRun) configure() error {
 	for _, node := range l.net.Nodes {
-		if node.ID.Role == wire.RoleGateway || (!l.workload.Archive && !l.Packs) {
+		if node.ID.Role == wire.RoleGateway || !l.workload.Archive {
 			continue
 		}
-		if node.Settings.Packs = l.Packs && node.ID.Role == wire.RoleStorage; l.workload.Archive {
-			node.Settings.Archive = &archive.Settings{Folder: l.archiveOf(node), Keep: "0"}
-			if err := os.MkdirAll(l.archiveOf(node), 0o755); err != nil {
-				return err
-			}
+		node.Settings.Archive = &archive.Settings{Folder: l.archiveOf(node), Keep: "0"}
+		if err := os.MkdirAll(l.archiveOf(node), 0o755); err != nil {
+			return err
 		}
 		text, err := toml.Marshal(node.Settings)
 		if err == nil {
@@ -59,7 +57,7 @@ func (l *localRun) configure() error {
 
 // measureBytes follows the load, and comes before saved data is read back.
 func (l *localRun) measureBytes(ctx context.Context) {
-	if l.Packs && l.workload.Archive {
+	if l.workload.Archive {
 		l.log("waiting for the last packs")
 		var err error
 		l.bytes.Packed, err = l.awaitPacks(ctx)
@@ -126,7 +124,7 @@ func (l *localRun) keptBy(node *localnet.Node) (total int64) {
 		archived[filepath.Base(path)] = true
 		return true
 	})
-	if !node.Settings.Packs {
+	if node.ID.Role != wire.RoleStorage {
 		add(node.DataDir(), func(path string) bool {
 			name := filepath.Base(path)
 			return disklog.IsSegment(name) && !archived[name] && slices.Contains(archivedLogs, filepath.Base(filepath.Dir(path)))

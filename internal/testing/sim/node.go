@@ -51,6 +51,8 @@ type Node struct {
 	Archiving node.Archiving
 	Zone      string
 	LostSlots spans.Set[wire.Slot]
+	// Tight has each start find less than a fifth of the disk free.
+	Tight bool
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
 	// Ended and Paused, if set, are told when a running node has ended, and when it is paused or resumed.
@@ -87,6 +89,9 @@ func (n *Node) Start() error {
 	}
 	l := &life{node: n, network: n.Network.RunBy(wire.Program{Knows: n.Knows, Follows: n.ID.Role == wire.RoleExecutor}), rand: rand.New(rand.NewPCG(n.world.Rand.Uint64(), 0))}
 	n.life, n.Err, n.Metrics = l, nil, prometheus.NewRegistry()
+	if n.Tight {
+		n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 15 << 30, TotalBytes: 100 << 30})
+	}
 	core, err := n.start(node.Config{
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -84,24 +85,57 @@ func (r *run) spoilArchive(time.Duration) func() {
 	}))
 }
 
+// archiving is what storage nodes put in their archives. Shards go there from tight disks, while no pack is made.
+type archiving string
+
+const stripes, shards archiving = "stripes", "shards"
+
+func eachArchiving(t *testing.T, test func(*testing.T, archiving)) {
+	for _, a := range []archiving{stripes, shards} {
+		t.Run(string(a), func(t *testing.T) {
+			t.Parallel()
+			test(t, a)
+		})
+	}
+}
+
+func (a archiving) equip(m *machine, archive node.Archive) {
+	m.Archiving = node.Archiving{Archive: archive, SegmentBytes: 8 << 10, Packing: node.Packing{RangeSlots: 32, Patience: 2 * time.Second}}
+	if a == shards && m.ID.Role == wire.RoleStorage {
+		m.Tight, m.Archiving.Packing.RangeSlots = true, 1
+	}
+}
+
+func (a archiving) begin(r *run) {
+	if a == shards {
+		r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+			if _, is := m.(*wire.PackOffers); is {
+				return nil
+			}
+			return r.filter(from, to, m)
+		}
+	}
+}
+
 // newArchivingRun has liars and traffic, and an archive for each node.
-func newArchivingRun(seed uint64, log io.Writer) (*run, []*sim.Archive) {
+func newArchivingRun(a archiving, seed uint64, log io.Writer) (*run, []*sim.Archive) {
 	r := newRun(seed, log)
+	a.begin(r)
 	r.calmAt = 16 * time.Second // for segments to settle and move
 	r.castLiars()
 	r.addNodes()
 	var archives []*sim.Archive
 	for _, m := range r.machines {
 		archives = append(archives, sim.NewArchive())
-		m.Archiving = node.Archiving{Archive: archives[len(archives)-1], SegmentBytes: 8 << 10}
+		a.equip(m, archives[len(archives)-1])
 	}
 	r.scheduleTraffic()
 	return r, archives
 }
 
 // diskStorm is a run with archives whose only faults, beside its liars, are those of disks.
-func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
-	r, archives := newArchivingRun(seed, log)
+func diskStorm(a archiving, seed uint64, log io.Writer) (result *Result, archived int) {
+	r, archives := newArchivingRun(a, seed, log)
 	for range 16 {
 		f, at := pick(r, diskFaults...), 50*ms+r.Upto(r.calmAt-100*ms)
 		lasts := min(r.Upto(pick(r, 50*ms, 400*ms, 3*time.Second)), r.calmAt-at-ms)
@@ -121,7 +155,9 @@ func diskStorm(seed uint64, log io.Writer) (result *Result, archived int) {
 	return r.result, archived
 }
 
-func TestStormsOfDiskFaults(t *testing.T) {
+func TestStormsOfDiskFaults(t *testing.T) { eachArchiving(t, stormDisks) }
+
+func stormDisks(t *testing.T, a archiving) {
 	seeds := *diskSeeds
 	if testing.Short() {
 		seeds = 2
@@ -138,7 +174,7 @@ func TestStormsOfDiskFaults(t *testing.T) {
 			if *diskLog {
 				log = t.Output()
 			}
-			result, files := diskStorm(seed, log)
+			result, files := diskStorm(a, seed, log)
 			archived.Add(int64(files))
 			require.Empty(t, result.Violations, result.Setup)
 		})

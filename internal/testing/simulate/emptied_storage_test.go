@@ -87,15 +87,18 @@ func (r *run) atTheBound() []*machine {
 // Every other run has a liar among its storage nodes. Further runs have groups at their bound.
 // The operator empties the next node as soon as all are ready, and every third time its archive too. Half of the nodes crash on
 // their way back.
-func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
+func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) { eachArchiving(t, emptyInTurn) }
+
+func emptyInTurn(t *testing.T, a archiving) {
 	seeds := *emptyingSeeds
 	if testing.Short() {
 		seeds = 1
 	}
-	var pages atomic.Int64
-	t.Cleanup(func() { require.Positive(t, pages.Load(), "no emptied node has adopted a page") })
+	var adopted atomic.Int64
+	metric := map[archiving]string{shards: "harborline_storage_adopted_pages_total", stripes: "harborline_packs_checked_chunks_total"}[a]
+	t.Cleanup(func() { require.Positive(t, adopted.Load(), "no emptied node has adopted anything from its archive") })
 	for seed, chosen := uint64(1), uint64(0); chosen < seeds+seeds/3; seed++ {
-		r, _ := newArchivingRun(seed, nil)
+		r, _ := newArchivingRun(a, seed, nil)
 		victims := (*run).emptiable
 		if chosen >= seeds {
 			victims = (*run).atTheBound
@@ -110,7 +113,7 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 			if *diskLog {
 				log = t.Output()
 			}
-			r, _ := newArchivingRun(seed, log)
+			r, _ := newArchivingRun(a, seed, log)
 			c, nodes := watchCustody(r), victims(r)
 			for _, m := range nodes {
 				m.Archiving.SegmentBytes = 1 << 10
@@ -129,7 +132,7 @@ func TestStorageNodesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 				}
 				require.True(t, r.RunUntil(time.Minute, m.ready), "%s is not ready: %s", m, r.result.Setup)
 				c.requireHolds(t, m, head)
-				pages.Add(int64(counted(m.lives[1:])["harborline_storage_adopted_pages_total"]))
+				adopted.Add(int64(counted(m.lives[1:])[metric]))
 			}
 			if r.RunUntil(max(r.calmAt-r.Elapsed(), 0), r.broken); r.recovers() {
 				r.inspect()

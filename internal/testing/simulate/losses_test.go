@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
 )
@@ -51,20 +50,21 @@ func smallRun(seed uint64) *run {
 	}
 }
 
-func newTurns(seed uint64) *turns {
+func newTurns(a archiving, seed uint64) *turns {
 	s := &turns{run: smallRun(seed), archives: map[*machine]*sim.Archive{}}
+	a.begin(s.run)
 	s.storage = s.honest(wire.RoleStorage)
 	for _, m := range s.storage {
 		s.archives[m] = sim.NewArchive()
-		m.Archiving = node.Archiving{Archive: keptArchive{s.archives[m], s.run}, SegmentBytes: 8 << 10}
+		a.equip(m, keptArchive{s.archives[m], s.run})
 	}
 	return s
 }
 
-// withAndWithoutArchives has two runs, since an archive tells a node that its disk is not new, and makes its start slower.
+// withAndWithoutArchives has a run without any too, since an archive tells a node that its disk is not new, and makes its start slower.
 func withAndWithoutArchives(t *testing.T, seed uint64, stage func(*turns, *testing.T)) {
 	t.Parallel()
-	t.Run("with archives", newTurns(seed).parallel(stage))
+	eachArchiving(t, func(t *testing.T, a archiving) { stage(newTurns(a, seed), t) })
 	bare := &turns{run: smallRun(2)} // whose batches live for 3 s
 	bare.storage = bare.honest(wire.RoleStorage)
 	t.Run("without", bare.parallel(stage))
@@ -128,12 +128,19 @@ func (s *turns) putBackFirstFolders(t *testing.T) {
 
 func TestLostArchivesInTurnLoseNothing(t *testing.T) {
 	t.Parallel()
-	s := newTurns(3)
+	eachArchiving(t, loseArchivesInTurn)
+}
+
+func loseArchivesInTurn(t *testing.T, a archiving) {
+	s := newTurns(a, 3)
 	s.fill(t)
 	var repairsAt time.Duration // past the wait that follows any start, which would hide a node that is ready too soon
 	s.weather.add(&link{name: "slow repair", drops: true, hits: func(_, to *sim.Node, m wire.Message) bool {
-		_, shards := m.(*wire.Shards)
-		return shards && to.ID.Role == wire.RoleStorage && s.Elapsed() < repairsAt
+		switch m.(type) {
+		case *wire.Shards, *wire.FoundChunk:
+			return to.ID.Role == wire.RoleStorage && s.Elapsed() < repairsAt
+		}
+		return false
 	}})
 	s.inTurn(t, func(m *machine) {
 		m.Kill()
@@ -145,7 +152,11 @@ func TestLostArchivesInTurnLoseNothing(t *testing.T) {
 
 func TestOldDisksBesideAnArchiveLoseNothing(t *testing.T) {
 	t.Parallel()
-	s := newTurns(4)
+	eachArchiving(t, putBackOldDisks)
+}
+
+func putBackOldDisks(t *testing.T, a archiving) {
+	s := newTurns(a, 4)
 	backups := map[*machine]*sim.Disk{}
 	for i, m := range s.storage { // each has the start of a segment that its archive gets whole
 		s.After(s.calmAt/4+time.Duration(i)*s.calmAt/8, func() { backups[m] = m.Backup() })

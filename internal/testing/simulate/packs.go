@@ -69,7 +69,7 @@ func (r *run) drawPacks() {
 		return
 	}
 	r.packs = &packing{run: r, archives: r.Chance(0.6), lacks: map[wire.NodeID]spans.Set[wire.Slot]{}}
-	r.packs.settings = node.Packing{On: true, RangeSlots: pick[wire.Slot](r, 8, 16, 32, 64), Patience: pick(r, time.Second, 2*time.Second)}
+	r.packs.settings = node.Packing{RangeSlots: pick[wire.Slot](r, 8, 16, 32, 64), Patience: pick(r, time.Second, 2*time.Second)}
 	r.result.Setup += fmt.Sprintf(", packs of %d slots", r.packs.settings.RangeSlots)
 	if r.packs.archives {
 		r.result.Setup += " in archives"

@@ -125,13 +125,14 @@ func (n *network) confirmed() []client.PublicKey {
 	return slices.Clone(n.paid)
 }
 
-// awaitArchiving waits until each node has archived so many more segments.
+// awaitArchiving waits until each node has archived so many more segments, or a storage node one more stripe.
 func (n *network) awaitArchiving(more int) {
 	wanted := map[string]int{}
 	archived := func(dir string) int {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*.log"))
 		histories, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*/*.log"))
-		return len(logs) + len(histories)
+		stripes, _ := filepath.Glob(filepath.Join(dir, "*/*/packs/*/*.stripe"))
+		return len(logs) + len(histories) + more*len(stripes)
 	}
 	for _, node := range n.Nodes {
 		if a := node.Settings.Archive; a != nil {

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/tools/health"
 )
@@ -120,7 +121,7 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 				least, critical = max(least, int(m["storage_least_redundancy"])), critical && m["storage_redundancy_critical"] == 1
 			}
 		}
-		which := "storage nodes"
+		which, needed := "storage nodes", pack.Holders(members.Size(), members.Thresholds)
 		if n.GroupCount() > 1 {
 			which = fmt.Sprintf("storage nodes of group %d", group)
 		}
@@ -129,12 +130,12 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 			if critical {
 				advice = ` See "RedundancyCritical" in the runbooks.`
 			}
-			v.Warn("Only %d of the %d %s are known to hold all their shards, and a new batch needs %d. "+
+			v.Warn("Only %d of the %d %s are known to hold all that they should, and newer history needs %d. "+
 				"The oldest batches lie on the first %d alone: %d of those are known to hold them, and they need %d.%s",
-				members.Size()-lacking, members.Size(), which, members.Shards(), first, least, n.FirstThresholds(group).Shards(), advice)
+				members.Size()-lacking, members.Size(), which, needed, first, least, pack.Holders(first, n.FirstThresholds(group)), advice)
 		} else if told && lacking > 0 {
-			v.Warn("Only %d of the %d %s are known to hold every batch, and a batch needs %d.",
-				members.Size()-lacking, members.Size(), which, members.Shards())
+			v.Warn("Only %d of the %d %s are known to hold every batch, and packed history needs %d.",
+				members.Size()-lacking, members.Size(), which, needed)
 		} else if asked && !told {
 			v.Warn("None of the %s can tell how many hold every batch, since none has the newest slots.", which)
 		}

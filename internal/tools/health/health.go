@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/display"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -194,7 +195,7 @@ func storageNeeds(n *wire.Network, group uint8) (needed int, otherwise string) {
 	case slices.Contains(n.GroupsInUse(), group):
 		return c.Quorum, "that group's gateways can save nothing"
 	case n.EverUsed(group):
-		return c.Shards(), "that group's batches cannot be read"
+		return pack.Holders(c.Size(), c.Thresholds), "that group's batches cannot be read"
 	}
 	return 0, ""
 }

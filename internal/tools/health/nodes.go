@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/display"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -99,7 +100,7 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 }
 
 // spareForOldBatches is how many more of a storage group's nodes may fail, whichever they are, with the batches of each of its
-// earlier sizes still readable. Those lie only on the seats that it then had. It counts one shard a node, as release 0.4.0 stored them.
+// earlier sizes still readable. Those lie only on the seats that it then had.
 func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
 	seats := n.Group(group).Nodes
 	spare, ready := len(seats), 0
@@ -108,7 +109,7 @@ func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
 			ready++
 		}
 		if size >= n.FirstSize(group) {
-			spare = min(spare, ready-n.GroupThresholds(size).Shards())
+			spare = min(spare, ready-pack.Holders(size, n.GroupThresholds(size)))
 		}
 	}
 	return spare

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/display"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -67,7 +68,7 @@ func Duties(n *wire.Network) []Duty {
 		}
 		// A batch lies on the seats that there were at its time.
 		for size := n.FirstSize(group); size <= len(seats) && n.EverUsed(group); size++ {
-			duties = append(duties, Duty{"the reading of saved batches" + inGroup(n, group), seats[:size], n.GroupThresholds(size).Shards()})
+			duties = append(duties, Duty{"the reading of saved batches" + inGroup(n, group), seats[:size], pack.Holders(size, n.GroupThresholds(size))})
 		}
 	}
 	duties = append(duties, Sending(n.Gateways().Held()))

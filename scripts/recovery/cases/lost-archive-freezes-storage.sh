@@ -3,8 +3,8 @@
 # CONTROL=1 loses the files of one node only, so nothing may be given up.
 make_net 4 4; give_archive archive $STORAGE
 for n in $STORAGE; do echo "accept_shared_loss = true" >> "net/nodes/$n/node.toml"; done
-boot; MEMO=4000 pay 50 4 old; sleep 12; MEMO=4000 pay 50 2 old
-[ -n "$(find archive -name '*.log')" ] || die "nothing was archived"
+boot; MEMO=4000 pay 50 4 old; release_shards
+[ -n "$(find archive -name '*.stripe')" ] || die "nothing was archived"
 say "with one archive for all: $(status)"
 stop TERM $STORAGE; rm -r archive/*/storage-${CONTROL:+0}*; start $STORAGE
 settled() { local was; was=$("$H" loss show); sleep 5; [[ $was == Lost* && $was == "$("$H" loss show)" ]]; }

@@ -6,10 +6,10 @@ make_net 4 4; for n in $SEQUENCERS $STORAGE; do give_archive archive/$n $n; done
 back_up; pay 50 10 lost
 stop KILL $NODES; NO_ARCHIVE=1 restore $NODES; start $NODES; recover
 within 100 pays || die "the restored network does not commit: $(status)"
-pay 50 2 second; cat second >> record; touch paid
+pay 50 2 second; cat second >> record; touch paid; paid=$(slot)
 later() { [ "$(find archive/$1 -name '*.log' -newer paid | wc -l)" -ge 3 ]; }
-archived() { local n; MEMO=1000 pay 50 2 filler; for n in $SEQUENCERS $STORAGE; do later $n || return; done; }
-within 90 archived || die "the payments were not archived"
+archived() { local n; MEMO=1000 pay 50 2 filler; for n in $SEQUENCERS; do later $n || return; done; packed "$paid"; }
+within 240 archived || die "the payments were not archived"
 stop KILL $NODES
 if [ -n "$CONTROL" ]; then start $NODES; else rm -r net; "$H" restore --real backup net > restored || die "the restore"; start $NODES; recover; fi
 within 100 pays || wrong "nothing commits: $(status)"

@@ -1,7 +1,7 @@
 # Storage has packed some payments and let their shards go. Five of twelve nodes lose their disks and archives, and later five others.
 # Right: every payment can be fetched from the seven that are left, both times. CONTROL=1 only stops the five.
 # With WEED set to SeaweedFS's program, the archives are buckets.
-make_net 4 12; make_packs; [ -z "${WEED:-}" ] || start_s3; new_archive $STORAGE; boot
+make_net 4 12; [ -z "${WEED:-}" ] || start_s3; new_archive $STORAGE; boot
 MEMO=4000 pay 50 4 record; release_shards
 for five in "$(printf 'storage-%d ' 0 1 2 3 4)" "$(printf 'storage-%d ' 5 6 7 8 9)"; do
 	stop KILL $five $GATEWAYS; start $GATEWAYS; [ -n "$CONTROL" ] || { empty $five; new_archive $five; }

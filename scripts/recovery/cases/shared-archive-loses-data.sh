@@ -1,7 +1,7 @@
 # All storage nodes and sequencers are given one archive. It is lost, and they get an empty one.
 # Right: status has told of the layout, and every payment can still be fetched. CONTROL=1 loses the files of one node only.
-make_net 4 4; give_archive archive $STORAGE $SEQUENCERS; boot; MEMO=4000 pay 50 4 old; sleep 12; MEMO=4000 pay 50 2 later
-[ -n "$(find archive -path '*/storage-*' -name '*.log')" ] || die "nothing was archived"
+make_net 4 4; give_archive archive $STORAGE $SEQUENCERS; boot; MEMO=4000 pay 50 4 old; release_shards
+[ -n "$(find archive -name '*.stripe')" ] || die "nothing was archived"
 status 2000 | grep -q 'shared by more nodes' || wrong "status does not tell of the shared archive: $(status)"
 stop TERM $STORAGE $SEQUENCERS; rm -r archive/*/${CONTROL:+storage-0}*; start $STORAGE $SEQUENCERS
 ready 75 $NODES || wrong "not ready: $(unready $NODES)"

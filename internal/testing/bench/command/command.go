@@ -104,7 +104,6 @@ func runCommand(evm bench.NewEVM) *cobra.Command {
 	flags.StringSliceVar(&options.Profiles, "profile", nil,
 		"save CPU profiles of these `nodes`, groups, \"generator\" or, with perf, the whole \"machine\"; \"steps\" says where the time goes")
 	flags.Uint32Var(&options.SlotMicros, "slot-micros", 0, "the topology's slot_micros (default: the network's own)")
-	flags.BoolVar(&options.Packs, "packs", false, "have storage make packs, and delete the shards that they cover")
 
 	addSharedFlag(cmd, &options.SharedGroups)
 	flags.StringVar(&options.Genesis, "genesis", "", "use the running network with this genesis `file`")
