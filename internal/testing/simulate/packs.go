@@ -18,9 +18,9 @@ import (
 	"harborline.example/harborline/internal/testing/sim"
 )
 
-// This file has the runs in which storage makes packs: their faults and their checks. plotter.go has their liars.
+// This file has the runs in which storage makes short packs: their faults and their checks. plotter.go has their liars.
 
-// FirstPacks is the first seed with packs. The seventh tenth of every hundred million seeds has them, and the last hundredth, and so
+// FirstPacks is the first seed with packs so short that every run makes some. The seventh tenth of every hundred million seeds has them, and the last hundredth, and so
 // each other range of seeds has some.
 const FirstPacks = 60_000_000
 
@@ -207,6 +207,12 @@ func hasStripe(m *machine, p *wire.Pack) bool {
 	}
 	suffix := fmt.Sprintf("%x.stripe", id[:])
 	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })
+}
+
+func (p *packing) noteLacks(id wire.NodeID, m *wire.PackOffers) {
+	if p != nil {
+		p.lacks[id] = slices.Clone(m.Lacks)
+	}
 }
 
 // isBroken reports whether more members than the margin say that they lack the pack of a slot. They then owe its shards.

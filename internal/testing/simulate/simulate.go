@@ -123,7 +123,7 @@ type run struct {
 	client        *believer
 	logReader     *logReader
 	rollout       *rollout // nil unless the run has one
-	packs         *packing // nil in a run without any
+	packs         *packing // nil in a run whose packs have the usual length
 
 	honestChains []wire.ChainID
 	gateways     []*machine // the honest ones

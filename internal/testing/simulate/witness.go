@@ -99,7 +99,7 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 	case *wire.FoundSlice:
 		w.slice(&m.ProvenSlice)
 	case *wire.PackOffers:
-		w.packs.lacks[from.ID] = slices.Clone(m.Lacks)
+		w.packs.noteLacks(from.ID, m)
 	case *wire.Store:
 		w.store(&m.Header)
 	case *wire.Proposal:

@@ -41,7 +41,7 @@ func TestStatusCountsOnlyTheSeatsThatAnOldBatchLiesOn(t *testing.T) {
 	examine(v, n, n.Storage().Nodes[2:3], []nodeMetrics{
 		{"ready": 1, "storage_lacking_nodes": 2, "storage_least_redundancy": 2, "storage_redundancy_critical": 1},
 	})
-	require.Equal(t, []string{"Only 5 of the 7 storage nodes are known to hold all their shards, and a new batch needs 3. " +
+	require.Equal(t, []string{"Only 5 of the 7 storage nodes are known to hold all that they should, and newer history needs 4. " +
 		"The oldest batches lie on the first 4 alone: 2 of those are known to hold them, and they need 2. " +
 		`See "RedundancyCritical" in the runbooks.`}, v.Problems)
 }

@@ -93,7 +93,7 @@ func TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed(t *testing.T) {
 		{10, []uint8{0}, "1 more may fail"},
 		{10, []uint8{0, 1}, "0 more may fail"},
 		{10, []uint8{0, 1, 2}, "too few may be left to read batches from before the group grew"},
-		{16, []uint8{0, 4, 5, 6}, "0 more may fail"}, // for the batches of 7 seats
+		{16, []uint8{0, 4, 5}, "0 more may fail"}, // for the packs of 7 seats
 	} {
 		n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 1, Executors: 1}, sim.WithAdmin)
 		for seat := uint8(4); seat < c.size; seat++ {
