@@ -34,11 +34,11 @@ func TestANewStorageSeatIsReadySoonButNotOnACopyOfItsFirstFolder(t *testing.T) {
 func TestAStorageSeatTakesUpOnlyWhatItsOwnKeyHasArchived(t *testing.T) {
 	const batches = 40
 	w, seat := newChanging(t), seatOf(wire.RoleStorage, 1)
-	archiving := node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 1 << 10}
+	archiving := node.Archiving{Archive: sim.NewArchive(), SegmentBytes: 1 << 10, Packing: node.Packing{RangeSlots: 1}} // so that packs are behind
 	// rebuilds empties a node, and returns how many batches it then gets from its peers.
 	rebuilds := func(n *sim.Node) (count float64) {
 		n.Wipe()
-		n.Archiving = archiving
+		n.Archiving, n.Tight = archiving, true
 		require.NoError(t, n.Start())
 		require.True(t, w.RunUntil(15*time.Second, n.Core.Ready))
 		families, err := n.Metrics.Gather()

@@ -41,12 +41,17 @@ func TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt(t *testing.T) {
 	w := newWorld(t)
 	ids := []wire.NodeID{w.Network.Sequencers().Nodes[0], w.Network.Storage().Nodes[0]}
 	archives := []*sim.Archive{sim.NewArchive(), sim.NewArchive()}
+	short := node.Packing{RangeSlots: 32}
+	for _, id := range w.Network.Storage().Nodes {
+		w.Node(id).Kill()
+		w.Node(id).Archiving.Packing = short
+		require.NoError(t, w.Node(id).Start())
+	}
 	restart := func(down bool) {
 		for i, id := range ids {
 			n := w.Node(id)
 			n.Kill()
-			archives[i].Down, n.Archiving = down, node.Archiving{Archive: archives[i], SegmentBytes: 4 << 10}
-			n.Archiving.Packing = node.Packing{RangeSlots: 16}
+			archives[i].Down, n.Archiving = down, node.Archiving{Archive: archives[i], SegmentBytes: 4 << 10, Packing: short}
 			require.NoError(t, n.Start())
 		}
 	}

@@ -53,13 +53,13 @@ type archived struct {
 
 // archiveFault reports whether the archive keeps the node from being ready.
 func (n *Node) archiveFault() bool {
-	return n.cfg.Archiving.Archive != nil && (!n.archiveHolds() || n.doubtsLocations() || n.owesUnread())
+	return n.cfg.Archiving.Archive != nil && (!n.archiveHolds() || n.doubtsLocations() || n.owesUnread() || n.packs.ArchiveFault())
 }
 
 // Movable implements disklog.Owner. A new index reads a segment before it leaves, unless the room is needed.
 func (n *Node) Movable(segment disklog.Segment) bool {
 	u, p := &n.upkeep, &n.books.checkpoint
-	return !n.awaitsPacks() && segment < u.settled && segment != u.compactAt.Segment() && segment != u.emptied &&
+	return !n.awaitsPacks() && segment < u.settled && segment != u.compactAt.Segment() && !slices.Contains(u.emptied, segment) &&
 		(!p.scanning() || segment < p.ScanAt.Segment() || n.room.Spent())
 }
 

@@ -7,42 +7,79 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/durable"
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/storage/packing"
 )
 
 // restoredMark is a file that says that the operator has given the node its archive, whoever held the seat.
 const restoredMark = "restored-from-archive"
 
 // Extend gives the data of a storage node that is not running the shards that its archive has past their end, and
-// returns the number of those segments. They stay in the archive, and the next start makes a new index.
+// returns the number of those segments. They stay in the archive, and the next start makes a new index. It finds the later stripes by itself.
 func Extend(cfg node.Config) (int, error) {
+	if err := checkStripes(cfg); err != nil {
+		return 0, err
+	}
 	return disklog.Extend(cfg, "shards", disklog.Extension{Twins: true, Seal: true, Before: func() error {
 		mark := cfg.FS.PathJoin(cfg.Dir, restoredMark)
 		return cmp.Or(durable.Replace(cfg.FS, mark, func(vfs.File) error { return nil }), removeIndex(cfg))
 	}})
 }
 
-// ReachedOnDisk is the time of the newest slot that the data of a storage node which is not running has in its network's era. It is
-// zero if the index cannot tell.
-func ReachedOnDisk(cfg node.Config) (wire.Time, error) {
+// readStopped reads the index of a node that is not running, unless that is missing or damaged.
+func readStopped(cfg node.Config, read func(*index) error) error {
 	if _, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, indexName)); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil
 	}
-	var value []byte
 	store, err := cfg.OpenStore(indexName)
-	if err == nil {
-		value, err = store.Get([]byte{checkpointKey})
+	if err = ofIndex(err); err == nil {
+		x := &index{store: store}
+		if _, err = x.get([]byte{checkpointKey}, &x.checkpoint); err == nil {
+			err = read(x)
+		}
 		err = errors.Join(err, store.Close())
 	}
-	var p checkpoint
-	if err != nil && !indexDamaged(ofIndex(err)) {
-		return 0, err
-	} else if codec.Decode(value, &p) == nil && p.Era == cfg.Network.EraRank() {
-		return p.HeadTime, nil
+	if indexDamaged(err) {
+		return nil
 	}
-	return 0, nil
+	return err
+}
+
+// checkStripes looks for the oldest and the newest that the node held.
+func checkStripes(cfg node.Config) error {
+	return readStopped(cfg, func(x *index) error {
+		striped := x.checkpoint.striped()
+		if len(striped) == 0 {
+			return nil
+		}
+		for _, slot := range []wire.Slot{striped[0].After + 1, striped[len(striped)-1].Until} {
+			var p *wire.Pack
+			err := scan(x, packKey(slot), packKeys, func(_ []byte, o wire.CatalogEntry) bool {
+				p = &o.Pack
+				return false
+			})
+			if err == nil && p != nil {
+				err = packing.CheckShelf(cfg, p)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ReachedOnDisk is the time of the newest slot that the data of a storage node which is not running has in its network's era. It is
+// zero if the index cannot tell.
+func ReachedOnDisk(cfg node.Config) (reached wire.Time, _ error) {
+	err := readStopped(cfg, func(x *index) error {
+		if x.checkpoint.Era == cfg.Network.EraRank() {
+			reached = x.checkpoint.HeadTime
+		}
+		return nil
+	})
+	return reached, err
 }

@@ -22,7 +22,7 @@ const (
 	batchKeys     = 'b' // root: location
 	checkpointKey = 'c'
 	givenUpKey    = 'g' // the lost slots that an earlier release has cut out of the gaps
-	packKeys      = 'k' // last slot: packing.Ordered
+	packKeys      = 'k' // last slot: wire.CatalogEntry
 	lostKeys      = 'l' // slot, root: the header, if it is known
 	missedKeys    = 'm' // the same
 	pageKeys      = 'p' // last slot: pageRef

@@ -210,7 +210,7 @@ func TestASegmentThatIsNotSettledIsNeverRewritten(t *testing.T) {
 		n := r.core(0)
 		chosen := n.log.End().Segment()
 		require.NoError(t, n.log.Roll())
-		n.flushed(&round{from: n.books.checkpoint.From, wasteful: chosen})
+		n.flushed(&round{from: n.books.checkpoint.From, wasteful: []disklog.Segment{chosen}})
 	})
 	r.Run(2 * time.Second)
 	require.Len(t, r.ask(0, b).Shards, 1)

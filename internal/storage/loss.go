@@ -154,11 +154,17 @@ func (n *Node) listDebts(from wire.Slot, withWaived bool, answer func(wire.Messa
 		}
 		return err
 	}, func(err error) {
-		if n.listingDebts = false; err != nil {
-			list = new(wire.Debts)
-		}
 		list.Batches = slices.DeleteFunc(list.Batches, func(b wire.LostBatch) bool { return b.Slot > list.Through })
-		answer(list)
+		owed := slots{After: list.Through}
+		for _, b := range list.Batches {
+			owed = spans.Of(min(owed.After, b.Slot-1), max(owed.Until, b.Slot))
+		}
+		n.packs.Striped(spans.Set[wire.Slot]{}.With(owed), func(striped []wire.Pack, stripesErr error) {
+			if n.listingDebts, list.Striped = false, striped; err != nil || stripesErr != nil {
+				list = new(wire.Debts)
+			}
+			answer(list)
+		})
 	})
 }
 

@@ -9,11 +9,11 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/storage/packing"
 )
 
 // The index has each pack that a slot up to its Head has ordered. A packed slot is no gap and has no debts. The exception is the slots
-// around a batch that the admins have given up: a pack leaves that batch out, so they go on as if they had no pack.
+// around a batch that the admins have given up: a pack leaves that batch out, so they go on as if they had no pack. So do those of
+// an empty pack.
 //
 // A new era may keep a packed slot, and lose the pack's certificate. The slot is then a gap again, and the node gets its shards back
 // from those who still have their stripes of that pack. The slots of a broken pack become a gap too, and never count as packed again.
@@ -27,9 +27,9 @@ func packKey(last wire.Slot) []byte {
 
 var errPacksDiffer = errors.New("its packs are not those of its checkpoint")
 
-func (x *index) orderedPacks() (all []packing.Ordered, _ error) {
+func (x *index) orderedPacks() (all []wire.CatalogEntry, _ error) {
 	last, adjoin := wire.Slot(0), true
-	err := scan(x, []byte{packKeys}, packKeys, func(_ []byte, o packing.Ordered) bool {
+	err := scan(x, []byte{packKeys}, packKeys, func(_ []byte, o wire.CatalogEntry) bool {
 		all, last, adjoin = append(all, o), o.Pack.Last, o.Pack.First == last+1
 		return adjoin
 	})
@@ -44,14 +44,14 @@ func (n *Node) planPacks(r *round) {
 	packedTo := n.books.checkpoint.PackedTo
 	r.packs = n.packs.After(packedTo)
 	r.packs = r.packs[:min(len(r.packs), packsAtOnce)]
-	if later := slices.IndexFunc(r.packs, func(o packing.Ordered) bool { return o.At > r.head }); later >= 0 {
+	if later := slices.IndexFunc(r.packs, func(o wire.CatalogEntry) bool { return o.At > r.head }); later >= 0 {
 		r.packs = r.packs[:later]
 	}
 	if len(r.packs) > 0 {
 		packedTo = r.packs[len(r.packs)-1].Pack.Last
 	}
-	r.striped = min(packedTo, n.packs.HeldThrough())
-	if u := &n.upkeep; n.mustUnpack() && u.compactAt == 0 && u.emptied == 0 { // or else their shards may be on their way out
+	r.striped, r.readable = min(packedTo, n.packs.HeldThrough()), n.packs.Readable()
+	if u := &n.upkeep; n.mustUnpack() && u.compactAt == 0 && len(u.emptied) == 0 { // or else their shards may be on their way out
 		for _, s := range n.packs.Broken() {
 			r.broken = r.broken.With(slots{After: max(s.After, n.seatAdded()), Until: max(s.Until, n.seatAdded())})
 		}
@@ -78,7 +78,7 @@ func (u *update) unpack(broken spans.Set[wire.Slot]) {
 
 // enterPacks leaves the debts of their slots to the next writeOff. The node has read the slots that ordered them, and so knows of each
 // give-up that their vouchers knew of.
-func (u *update) enterPacks(packs []packing.Ordered) {
+func (u *update) enterPacks(packs []wire.CatalogEntry) {
 	if len(packs) == 0 {
 		return
 	}
@@ -87,6 +87,11 @@ func (u *update) enterPacks(packs []packing.Ordered) {
 	}
 	p, first, last := &u.checkpoint, packs[0].Pack.First, packs[len(packs)-1].Pack.Last
 	p.Packed, p.PackedTo = p.Packed.With(slots{After: first - 1, Until: last}), last
+	for i := range packs {
+		if packs[i].Pack.Empty() {
+			p.Packed = p.Packed.Without(packs[i].Pack.Slots())
+		}
+	}
 	for _, g := range giveUpsOf(u.network) {
 		p.Packed = p.Packed.Without(slots{After: max(g.Slots.After, first-1), Until: g.Slots.Until})
 	}
@@ -97,7 +102,7 @@ func (u *update) enterPacks(packs []packing.Ordered) {
 func (u *update) forgetPacks(seatAdded, kept wire.Slot) {
 	p := &u.checkpoint
 	was := p.PackedTo
-	u.err = cmp.Or(u.err, scan(u.index, []byte{packKeys}, packKeys, func(key []byte, o packing.Ordered) bool {
+	u.err = cmp.Or(u.err, scan(u.index, []byte{packKeys}, packKeys, func(key []byte, o wire.CatalogEntry) bool {
 		if o.At > kept {
 			u.writes.Delete(slices.Clone(key))
 			p.PackedTo = min(p.PackedTo, o.Pack.First-1)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 
 	"harborline.example/harborline/internal/base/spans"
@@ -11,22 +12,40 @@ import (
 // Shards leave a node in one way: release deletes a segment that compact has gone through. That has copied each of its records, unless
 //
 //   - the index has another record of its batch;
-//   - no slot can order the batch any more; or
-//   - the slot that ordered it is releasable.
+//   - the slot that ordered it is releasable; or
+//   - no slot is known to have ordered it, and each that could has been read, or is releasable.
 //
 // The rest of this file only chooses when.
 
-// releasable has the slots of ordered packs, as far as the node has held its own stripes. Their certificates alone bear the margin.
-func (p *checkpoint) releasable() spans.Set[wire.Slot] {
+// releasable has the slots of ordered packs, as far as the node has held its own stripes, and enough members hold theirs now.
+func (p *checkpoint) releasable(readable spans.Set[wire.Slot]) spans.Set[wire.Slot] {
+	return spans.InAtLeast(2, p.striped(), readable)
+}
+
+func (p *checkpoint) striped() spans.Set[wire.Slot] {
 	return p.Packed.Without(slots{After: p.Striped, Until: math.MaxUint64})
 }
 
-// release is the last step of a round, whose flush has made the index durable without any location in the segment.
-func (n *Node) release(segment disklog.Segment) error { return n.log.Drop(segment) }
+// unread has the slots that may have ordered a record which no slot has claimed, and whose shards must stay. A node reads no packed slot.
+func (p *checkpoint) unread(releasable spans.Set[wire.Slot]) spans.Set[wire.Slot] {
+	return spans.InAtLeast(1, p.Gaps, p.Packed.Without(releasable...))
+}
 
-// allReleasable reports whether a segment's ordered batches would all go without a copy.
-func (u usage) allReleasable(releasable spans.Set[wire.Slot]) bool {
-	return u.Oldest != 0 && len(spans.Set[wire.Slot]{{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)}}.Without(releasable...)) == 0
+// release is the last step of a round, whose flush has made the index durable without any location in the segments.
+func (n *Node) release(segments []disklog.Segment) (err error) {
+	for _, segment := range segments {
+		err = cmp.Or(err, n.log.Drop(segment))
+	}
+	return err
+}
+
+// allReleasable reports whether a segment's ordered batches would all go without a copy. An earlier release did not note their slots,
+// which are thus likely to be packed once packs keep up.
+func (u usage) allReleasable(releasable spans.Set[wire.Slot], packsKeepUp bool) bool {
+	if u.Oldest == 0 {
+		return u.Live > 0 && packsKeepUp && len(releasable) > 0
+	}
+	return len(spans.Set[wire.Slot]{{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)}}.Without(releasable...)) == 0
 }
 
 // awaitsPacks reports whether shards stay where they are until they are packed. They do while there is room, or packs keep up.
@@ -48,7 +67,7 @@ func (n *Node) keptFrom() disklog.Segment {
 func (n *Node) releaseOn() {
 	if u := &n.upkeep; u.compactAt != 0 {
 		n.compact()
-	} else if u.emptied != 0 {
+	} else if len(u.emptied) > 0 {
 		n.settle()
 	}
 }

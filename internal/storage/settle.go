@@ -10,7 +10,6 @@ import (
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/follower"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/storage/packing"
 )
 
 const (
@@ -79,12 +78,13 @@ type round struct {
 	headMark           follower.Mark
 	reach, closed      wire.Slot // for reachFile and closedFile, if not zero
 	from, scrubAt      disklog.Position
-	emptied            disklog.Segment // to be deleted, if not zero
-	keptFrom           disklog.Segment // the first that stays though it is packed
+	emptied            []disklog.Segment // to be deleted
+	keptFrom           disklog.Segment   // the first that stays though it is packed
 	packsKeepUp        bool
-	packs              []packing.Ordered
+	packs              []wire.CatalogEntry
 	broken             spans.Set[wire.Slot]
 	striped            wire.Slot
+	readable           spans.Set[wire.Slot] // of the packs
 	flush              bool
 	roomToCompact      uint64
 	load               *debtLoad
@@ -95,9 +95,9 @@ type round struct {
 	doubted      bool      // one of unread has become a debt
 	unreadTo     wire.Slot // the last of their debts
 	dropErr      error
-	freed        bool // the emptied segment
+	freed        []disklog.Segment // of the emptied
 	complete     wire.Slot
-	wasteful     disklog.Segment
+	wasteful     []disklog.Segment
 	sealed       bool     // the last segment, so that it can be compacted
 	settlings    []*batch // the originals of held
 }
@@ -166,7 +166,7 @@ func (n *Node) adopt(d debt) *batch {
 // calm reports whether nothing waits for the next round.
 func (n *Node) calm() bool {
 	k := &n.books
-	return n.standing.signing && k.checkpoint.Missed == 0 && len(k.unread) == 0 && n.upkeep.emptied == 0 &&
+	return n.standing.signing && k.checkpoint.Missed == 0 && len(k.unread) == 0 && len(n.upkeep.emptied) == 0 &&
 		!k.awaited && n.standing.rebuildTo == 0 && k.checkpoint.Lost == 0 && len(k.changes) == 0
 }
 
@@ -189,12 +189,12 @@ func (n *Node) settle() {
 	k.awaited = false
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+len(r.changes)+r.doubts > 0 ||
-		r.emptied != 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks ||
+		len(r.emptied) > 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks ||
 		len(r.packs)+len(r.broken) > 0 || r.striped != k.checkpoint.Striped
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
-	r.flush = r.emptied != 0 || (due && !n.writer.Full())
+	r.flush = len(r.emptied) > 0 || (due && !n.writer.Full())
 	if n.newest() > n.reach && n.ticks >= k.reachAt {
 		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
 	}
@@ -248,7 +248,7 @@ func (n *Node) plan() *round {
 	ripe := max(n.heads[graceTicks], n.standing.rebuildTo)
 	r := &round{
 		doubts: k.doubts, damages: k.damages, head: n.follower.Head(), from: k.written, scrubAt: n.upkeep.scrubAt,
-		emptied: n.upkeep.emptied, load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
+		emptied: slices.Clip(n.upkeep.emptied), load: n.repairs.nextLoad(k.checkpoint, ripe), marks: n.marks(), oldReceiptsExpired: n.oldReceiptsExpired(),
 		headMark:     n.follower.Mark(),
 		writeOffFrom: n.nextWriteOff(), roomToCompact: n.roomToCompact(),
 		changes: k.changes, life: n.cfg.Network.Params.BatchLife, keptFrom: n.keptFrom(), packsKeepUp: !n.room.Full() && !n.packs.Behind(),
@@ -316,13 +316,11 @@ func (n *Node) run(r *round) (err error) {
 		if r.wasteful, err = x.wasteful(n.log, r); err != nil {
 			return err
 		}
-		if open := n.log.End().Segment(); open != 0 && r.wasteful == open {
-			r.wasteful, r.sealed = 0, n.log.Roll() == nil // a failure comes up again at the next append
+		if open := n.log.End().Segment(); slices.Contains(r.wasteful, open) {
+			r.wasteful, r.sealed = nil, n.log.Roll() == nil // a failure comes up again at the next append
 		}
 	}
-	if r.freed {
-		r.dropErr = n.release(r.emptied) // if it stays, it is found wasteful again
-	}
+	r.dropErr = n.release(r.freed) // one that stays is found wasteful again
 	x.keepGapFile(n.cfg)
 	r.complete, err = x.complete()
 	return errors.Join(err, r.load.run(x))
@@ -351,16 +349,20 @@ func (r *round) enter(u *update) error {
 	for i := range r.held {
 		u.hold(r.held[i].Root, r.held[i].location())
 	}
+	unread := u.checkpoint.unread(u.checkpoint.releasable(r.readable))
 	for i := range r.dropped {
 		b := &r.dropped[i]
 		u.usage(b.at).Dead += uint64(b.bytes())
-		if u.checkpoint.Gaps.Overlaps(slots{After: b.LastSlot - min(b.LastSlot, r.life+1), Until: b.LastSlot}) { // a gap may have ordered it
+		if unread.Overlaps(slots{After: b.LastSlot - min(b.LastSlot, r.life+1), Until: b.LastSlot}) { // such a slot may have ordered it
 			u.recover(unclaimed(b.at, b.label))
 			u.checkpoint.Unclaimed = max(u.checkpoint.Unclaimed, b.LastSlot)
 		}
 	}
-	if r.freed = r.emptied != 0 && u.spares(&u.checkpoint, *u.usage(r.emptied.Start()), r.oldReceiptsExpired); r.freed {
-		u.forget(r.emptied)
+	r.freed = slices.DeleteFunc(slices.Clone(r.emptied), func(segment disklog.Segment) bool {
+		return !u.spares(&u.checkpoint, *u.usage(segment.Start()), r.oldReceiptsExpired)
+	})
+	for _, segment := range r.freed {
+		u.forget(segment)
 	}
 	if u.checkpoint.marks = r.marks; r.doubted {
 		u.checkpoint.Unswept, u.checkpoint.Doubted = true, true
@@ -381,8 +383,8 @@ func (n *Node) conclude(r *round) {
 	}
 	if r.dropErr != nil {
 		n.cfg.Log.Warn("deleting a rewritten segment failed; trying again later", "error", r.dropErr)
-	} else if r.freed {
-		n.metrics.freedSegments.Inc()
+	} else {
+		n.metrics.freedSegments.Add(float64(len(r.freed)))
 	}
 	if len(r.damages)+len(r.unread) > 0 {
 		n.salvage.complete = false

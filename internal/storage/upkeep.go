@@ -10,6 +10,8 @@ import (
 
 const (
 	upkeepStepBytes = 8 << 20
+	// releasesAtOnce segments share one flush of the index.
+	releasesAtOnce = 256
 	// The scrub reads leastScrubBytes a second, or as much more as a pass within a week takes. It never ends on a busy
 	// node, and shares a processor with live batches, so a step must be short: this takes about 4 ms.
 	leastScrubBytes = 512 << 10
@@ -32,23 +34,24 @@ type upkeep struct {
 	scrubRate         int
 	scrubAfter        time.Time
 
-	compactAt disklog.Position // zero unless a segment is being copied
-	emptied   disklog.Segment  // copied, and waiting for a round to delete it
+	wasteful  []disklog.Segment // to be copied next
+	compactAt disklog.Position  // zero unless a segment is being copied
+	emptied   []disklog.Segment // copied, and waiting for a round to delete them
 }
 
-// wasteful returns a segment that is worth compacting, or zero. So is one without an entry, which a crash just
+// wasteful returns the segments that packs cover, or else one that is worth compacting. So is one without an entry, which a crash just
 // before its deletion leaves. It also forgets the usage of archived segments, so that this pass stays short. Compacting
 // does not know what pages hold, so it leaves alone a segment that has been copied back from the archive.
-func (x *index) wasteful(log *disklog.Log, r *round) (disklog.Segment, error) {
+func (x *index) wasteful(log *disklog.Log, r *round) (found []disklog.Segment, _ error) {
 	if x.checkpoint.reindexing() || x.openGaps().Overlaps(slots{Until: x.checkpoint.Unclaimed}) {
-		return 0, nil
+		return nil, nil
 	}
 	last := log.End().Segment()
 	settled := min(x.checkpoint.From.Segment(), last)
 	usages := map[disklog.Segment]usage{}
 	onDisk, forget := log.Segments(), x.begin()
 	err := x.scanSegments(func(segment disklog.Segment, u usage) bool {
-		if _, found := slices.BinarySearch(onDisk, segment); found {
+		if _, here := slices.BinarySearch(onDisk, segment); here {
 			usages[segment] = u
 		} else if log.Archived(segment) {
 			forget.forget(segment)
@@ -60,20 +63,25 @@ func (x *index) wasteful(log *disklog.Log, r *round) (disklog.Segment, error) {
 		forget.checkpoint.Archived = max(forget.checkpoint.Archived, onDisk[0]-1)
 	}
 	err = errors.Join(err, forget.commit())
-	releasable := x.checkpoint.releasable()
+	releasable := x.checkpoint.releasable(r.readable)
+	unread := x.checkpoint.unread(releasable)
 	for _, segment := range onDisk {
-		if x.checkpoint.Gaps.Overlaps(x.undecided[segment]) {
+		if unread.Overlaps(x.undecided[segment]) || slices.Contains(r.freed, segment) {
 			continue
 		}
 		u := usages[segment]
-		packed := segment < min(settled, r.keptFrom) && u.allReleasable(releasable)
+		packed := segment < min(settled, r.keptFrom) && u.allReleasable(releasable, r.packsKeepUp)
 		waits := r.packsKeepUp && !u.Damaged && u.Dead < u.Live // its copies would soon go anyway
 		due := !waits && u.Live <= r.roomToCompact && (segment < settled || (segment == last && u.Dead >= minWasteBytes))
-		if segment > x.checkpoint.Folded && x.spares(&x.checkpoint, u, r.oldReceiptsExpired) && (packed || (due && u.worthCompacting(log, segment))) {
-			return segment, err
+		switch {
+		case segment <= x.checkpoint.Folded || !x.spares(&x.checkpoint, u, r.oldReceiptsExpired):
+		case packed && len(found) < releasesAtOnce:
+			found = append(found, segment)
+		case len(found) == 0 && due && u.worthCompacting(log, segment):
+			return []disklog.Segment{segment}, err
 		}
 	}
-	return 0, err
+	return found, err
 }
 
 func (u usage) worthCompacting(log *disklog.Log, segment disklog.Segment) bool {
@@ -88,13 +96,20 @@ func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
 
 func (n *Node) flushed(r *round) {
 	u := &n.upkeep
-	if u.settled = r.from.Segment(); r.emptied != 0 {
-		u.emptied = 0
+	u.settled, u.emptied = r.from.Segment(), u.emptied[min(len(r.emptied), len(u.emptied)):]
+	if u.compactAt == 0 && len(u.emptied) == 0 {
+		u.wasteful = r.wasteful
+		n.nextCompaction()
 	}
-	// Compacting copies only what is settled. It reads only the disk, and would take an archived segment for an empty one.
-	if u.compactAt == 0 && u.emptied == 0 && r.wasteful < u.settled && !n.archiver.Moving(r.wasteful) &&
-		slices.Contains(n.log.Segments(), r.wasteful) && !n.mustUnpack() {
-		u.compactAt = r.wasteful.Start()
+}
+
+// nextCompaction takes only what is settled. Compacting reads only the disk, and would take an archived segment for an empty one.
+func (n *Node) nextCompaction() {
+	u, onDisk := &n.upkeep, n.log.Segments()
+	for u.compactAt = 0; u.compactAt == 0 && len(u.wasteful) > 0 && !n.mustUnpack(); u.wasteful = u.wasteful[1:] {
+		if segment := u.wasteful[0]; segment < u.settled && !n.archiver.Moving(segment) && slices.Contains(onDisk, segment) {
+			u.compactAt = segment.Start()
+		}
 	}
 }
 
@@ -149,7 +164,7 @@ func (n *Node) compact() {
 	var records [][]byte
 	var unclaimed []slots // for each such record, those that could order it
 	var released []archived
-	life, releasable := windowLives*n.cfg.Network.Params.BatchLife, n.books.checkpoint.releasable()
+	life, releasable := windowLives*n.cfg.Network.Params.BatchLife, n.books.checkpoint.releasable(n.packs.Readable())
 	n.takeStep(s, func(e disklog.Entry, old label) error {
 		held, err := n.index.locate(old.Root)
 		if last := max(old.LastSlot, old.Slot); held.At == e.At && held.Slot == 0 {
@@ -167,8 +182,8 @@ func (n *Node) compact() {
 		copies, records = append(copies, b), append(records, relabel(e.Data, &b.label))
 		return nil
 	}, func() {
-		if at := slices.IndexFunc(unclaimed, n.books.checkpoint.Gaps.Overlaps); at >= 0 {
-			u.compactAt = 0
+		if at := slices.IndexFunc(unclaimed, n.books.checkpoint.unread(releasable).Overlaps); at >= 0 {
+			n.nextCompaction()
 			n.books.changes = append(n.books.changes, change{apply: func(u *update) { u.undecided[segment] = unclaimed[at] }})
 			return
 		}
@@ -183,7 +198,8 @@ func (n *Node) compact() {
 		u.busy = true
 		n.writer.Barrier(func() {
 			if u.busy, u.compactAt = false, s.at; s.at >= s.end {
-				u.compactAt, u.emptied = 0, segment
+				u.emptied = append(u.emptied, segment)
+				n.nextCompaction()
 				n.releaseOn()
 			}
 		})

@@ -2,6 +2,7 @@
 package spans
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -77,3 +78,40 @@ func (s Set[T]) Without(cuts ...Span[T]) Set[T] {
 
 // Code implements codec.Value.
 func (s *Set[T]) Code(c *codec.Coder) { codec.List(c, (*[]Span[T])(s), math.MaxInt32) }
+
+// InAtLeast returns the numbers that so many of some sets have. That count must be positive.
+func InAtLeast[T codec.Unsigned](count int, sets ...Set[T]) (common Set[T]) {
+	steps := map[T]int{}
+	for _, s := range slices.Concat(sets...) {
+		steps[s.After]++
+		steps[s.Until]--
+	}
+	have, after := 0, T(0)
+	for _, at := range slices.Sorted(maps.Keys(steps)) {
+		was := have
+		if have += steps[at]; was < count && have >= count {
+			after = at
+		} else if was >= count && have < count {
+			common = append(common, Of(after, at))
+		}
+	}
+	return common
+}
+
+// Sound reports whether a set that was decoded is in order, without spans that are empty or touch.
+func (s Set[T]) Sound() bool {
+	for i, span := range s {
+		if span.Empty() || (i > 0 && span.After <= s[i-1].Until) {
+			return false
+		}
+	}
+	return true
+}
+
+// Count is how many numbers the set has.
+func (s Set[T]) Count() (count T) {
+	for _, span := range s {
+		count += span.Until - span.After
+	}
+	return count
+}

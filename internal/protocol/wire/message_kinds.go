@@ -68,6 +68,7 @@ var constructors, kindOf = index(
 	// Storage nodes and sequencers, about packs.
 	conversation{195, 209, kinds{
 		195: of[PackCertificate], 196: of[AskPacked], 197: of[Packed], 198: of[PackOffers], 199: of[AskChunk], 200: of[FoundChunk],
+		201: of[AskCatalog], 202: of[Catalog],
 	}},
 	// Sequencers, when one passes over the past.
 	conversation{235, 244, kinds{235: of[AskBase], 236: of[Base]}},

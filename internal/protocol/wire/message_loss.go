@@ -16,6 +16,7 @@ type Debts struct {
 	Through Slot
 	More    bool // it lacks batches of later slots too
 	Batches []LostBatch
+	Striped []Pack // of which it has a stripe, and which may have some of those batches
 }
 
 // AskBody asks a sequencer for the Body of a block that is not final. Anyone may ask.
@@ -68,6 +69,7 @@ func (d *Debts) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Through)
 	c.Bool(&d.More)
 	codec.List(c, &d.Batches, MaxList)
+	codec.List(c, &d.Striped, MaxList)
 }
 
 // Code implements codec.Value.

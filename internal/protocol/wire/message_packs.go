@@ -15,6 +15,15 @@ type Packed struct {
 	At   Slot // the last up to there that has ordered a pack of the group, or zero
 }
 
+// AskCatalog asks a storage node of the same group for the ordered packs that end past a slot.
+type AskCatalog struct{ After Slot }
+
+// MaxCatalogEntries bounds those in one message.
+const MaxCatalogEntries = 1024
+
+// Catalog answers AskCatalog with the first of them. It is the node's word alone.
+type Catalog struct{ Entries []CatalogEntry }
+
 // MaxPackOffers bounds the offers in one message.
 const MaxPackOffers = 64
 
@@ -25,6 +34,8 @@ type PackOffers struct {
 	Offers []PackOffer
 	// Lacks has the slots of ordered packs whose stripes the sender has lost, or no longer relies on.
 	Lacks spans.Set[Slot]
+	// Holds has the slots of those whose stripes it has checked, and relies on.
+	Holds spans.Set[Slot]
 }
 
 // PackOffer is what the sender knows of one pack.
@@ -74,6 +85,7 @@ func (o *PackOffers) Code(c *codec.Coder) {
 	c.String(&o.Zone, MaxNameBytes)
 	codec.List(c, &o.Offers, MaxPackOffers)
 	o.Lacks.Code(c)
+	o.Holds.Code(c)
 }
 
 // Code implements codec.Value.
@@ -105,3 +117,9 @@ func (f *FoundChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	f.Chunk.Code(c)
 }
+
+// Code implements codec.Value.
+func (a *AskCatalog) Code(c *codec.Coder) { codec.Uint(c, &a.After) }
+
+// Code implements codec.Value.
+func (g *Catalog) Code(c *codec.Coder) { codec.List(c, &g.Entries, MaxCatalogEntries) }

@@ -48,6 +48,15 @@ type OrderedPack struct {
 	Prev Slot // that ordered the group's previous pack, or zero
 }
 
+// CatalogEntry is a pack, and the slot that ordered it.
+type CatalogEntry struct {
+	Pack Pack
+	At   Slot
+}
+
+// Empty reports whether the pack only passes over its slots, some of whose blocks are lost. It has no stripes, and lets no shard go.
+func (p *Pack) Empty() bool { return p.Bytes == 0 }
+
 // Until is the last slot that may order the certificate.
 func (cert *PackCertificate) Until() Slot {
 	until := Slot(math.MaxUint64)
@@ -88,6 +97,10 @@ func (p *Pack) Check() error {
 		return errors.New("a pack must have a slot")
 	case p.Bytes > MaxPackBytes || p.IndexBytes > MaxPackIndexBytes:
 		return errors.New("the pack or its index is too large")
+	case p.Empty():
+		if *p != (Pack{Coding: p.Coding, First: p.First, Last: p.Last}) {
+			return errors.New("an empty pack has no index, root or block")
+		}
 	case p.IndexBytes == 0 || uint64(p.IndexBytes) >= p.Bytes:
 		return errors.New("a pack must have frames and an index")
 	}
@@ -122,4 +135,10 @@ func (r *PackReceipt) Code(c *codec.Coder) {
 func (o *OrderedPack) Code(c *codec.Coder) {
 	o.PackCertificate.Code(c)
 	codec.Uint(c, &o.Prev)
+}
+
+// Code implements codec.Value.
+func (e *CatalogEntry) Code(c *codec.Coder) {
+	e.Pack.Code(c)
+	codec.Uint(c, &e.At)
 }

@@ -29,9 +29,37 @@ func (c *Core) lacks() spans.Set[wire.Slot] {
 }
 
 func (c *Core) noteLacks(member uint8, lacks spans.Set[wire.Slot]) {
-	if p := &c.turns.peers[member]; len(lacks) <= maxToldSpans && !slices.Equal(lacks, p.lacks) {
+	if p := &c.turns.peers[member]; isTellable(lacks) && !slices.Equal(lacks, p.lacks) {
 		p.lacks, c.held.recount = lacks, true
 	}
+}
+
+func isTellable(s spans.Set[wire.Slot]) bool { return len(s) <= maxToldSpans && s.Sound() }
+
+// holds is what the node tells.
+func (c *Core) holds() spans.Set[wire.Slot] {
+	if c.held.doubts > 0 || c.watch.silent() {
+		return nil
+	}
+	all := c.catalog.striped(c.position).Without(c.held.unheld...).Without(c.host.Unpacked()...)
+	return all[:min(len(all), maxToldSpans)]
+}
+
+// Readable has the slots of the packs whose stripes enough members hold, by what they say now. After a disaster a few nodes may be
+// alone with a pack's last shards, and nobody is there to say that it is broken.
+func (c *Core) Readable() (all spans.Set[wire.Slot]) {
+	held := []spans.Set[wire.Slot]{c.holds()}
+	for member := range uint8(c.members().Size()) {
+		if member != c.position && !c.isSilent(member) {
+			held = append(held, c.turns.peers[member].holds)
+		}
+	}
+	for _, r := range c.catalog.runs {
+		for _, s := range spans.InAtLeast(int(r.needed), held...) {
+			all = all.With(spans.Of(max(s.After, r.slots.After), min(s.Until, r.slots.Until)))
+		}
+	}
+	return all
 }
 
 // reviewBroken goes through the catalog only if more members lack something than its oldest packs bear.

@@ -3,6 +3,7 @@ package packing
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -24,12 +25,17 @@ type build struct {
 	draft    *draft
 	builder  *pack.Builder
 
-	next     wire.Slot // to ask for
-	ask      *blockAsk
-	queue    []*item // in the pack's order
-	launched int     // of those
-	ahead    int     // bytes
-	working  bool
+	copies *offer      // or nil; see copy.go
+	index  *pack.Index // of that offer's pack, once it is here
+	failed bool        // to read that pack
+
+	next, end wire.Slot // to ask for, and the last
+	asking    bool
+	ask       *blockAsk
+	queue     []*item // in the pack's order
+	launched  int     // of those
+	ahead     int     // bytes
+	working   bool
 }
 
 // item is a block, or else one of its sections.
@@ -43,29 +49,40 @@ type item struct {
 
 func (it *item) cost() int { return int(it.ref.Length) + itemBytes }
 
-// startBuild works on the earliest range whose turn is this node's. It gives up a later one for that, which may be stuck.
+// startBuild works on the earliest range that is this node's to build or to copy. It gives up a later one for that, which may be stuck.
 func (c *Core) startBuild() {
-	due := slices.IndexFunc(c.turns.ranges, func(r *open) bool {
-		return !r.built && c.builderOf(r.first, r.turn) == c.position && r.offerOf(r.turn) == nil
-	})
 	coding, possible := c.coding()
-	if possible = possible && due >= 0 && c.signs(); c.building != nil {
-		b := c.building
+	isOwn := func(r *open) bool {
+		return possible && !r.built && c.builderOf(r.first, r.turn) == c.position && r.offerOf(r.turn) == nil
+	}
+	due := slices.IndexFunc(c.turns.ranges, func(r *open) bool { return c.signs() && (isOwn(r) || c.toCopy(r) != nil) })
+	if b := c.building; b != nil {
 		at := slices.Index(c.turns.ranges, b.of)
-		if b.working || (at >= 0 && (!possible || at < due) && b.lastLoss == c.cfg.Network.LastLoss()) {
+		needed := at >= 0 && !b.failed && b.lastLoss == c.cfg.Network.LastLoss() && (b.copies == nil || !b.copies.shelved)
+		if b.working || (needed && (due < 0 || at < due || (at == due && b.copies != nil))) {
 			return
+		} else if b.copies == nil {
+			b.of.built = false
+		} else {
+			b.copies.copied = b.failed
 		}
-		b.of.built = false
 		c.endBuild(b)
 		c.discard(b.draft)
 	}
-	if !possible {
+	if due < 0 {
 		return
 	}
 	r := c.turns.ranges[due]
-	b := &build{of: r, turn: r.turn, group: c.group, lastLoss: c.cfg.Network.LastLoss(), draft: c.newDraft(0, int(coding.Shards)), next: r.first}
+	b := &build{of: r, turn: r.turn, group: c.group, lastLoss: c.cfg.Network.LastLoss(), next: r.first, end: c.rangeEnd(r.first)}
+	if !isOwn(r) {
+		b.copies = c.toCopy(r)
+		b.copies.copied, coding, b.end = true, b.copies.pack.Coding, b.copies.pack.Last
+	} else if r.built = true; c.cfg.LostSlots.Overlaps(spans.Of(b.next-1, b.end)) {
+		r.add(newOffer(wire.Pack{Coding: coding, First: b.next, Last: b.end}, b.turn))
+		return
+	}
+	b.draft = c.newDraft(0, int(coding.Shards))
 	var err error
-	r.built = true
 	if b.builder, err = pack.NewBuilder(coding, b.draft.add); err != nil {
 		c.failed("build", r.first, err)
 		return
@@ -98,19 +115,24 @@ func (c *Core) stepBuild(b *build) {
 			})
 		}
 	}
-	end := c.rangeEnd(b.of.first)
-	if b.ask == nil && b.launched == len(b.queue) && b.next <= end {
-		b.ask = c.getBlocks(b.next, blocksBytes, func(blocks []wire.FinalBlock) {
-			for i := 0; i < len(blocks) && b.next <= end; i++ {
+	if !b.asking && b.launched == len(b.queue) && b.next <= b.end {
+		b.asking = true
+		take := func(blocks []wire.FinalBlock) {
+			for i := 0; i < len(blocks) && b.next <= b.end; i++ {
 				b.enqueue(&blocks[i])
 			}
-			b.ask = nil
+			b.asking = false
 			c.stepBuild(b)
-		})
+		}
+		if b.copies != nil {
+			c.copyBlocks(b, take)
+		} else {
+			b.ask = c.getBlocks(b.next, blocksBytes, take)
+		}
 	}
 	if !b.working && b.launched > 0 && b.queue[0].want == nil {
 		b.working = true
-		c.cfg.After(0, func() { c.takeIn(b, end) }) // with all the sections that arrive in this event
+		c.cfg.After(0, func() { c.takeIn(b) }) // with all the sections that arrive in this event
 	}
 }
 
@@ -127,7 +149,7 @@ func (b *build) enqueue(block *wire.FinalBlock) {
 }
 
 // takeIn adds the items that are ready, and offers the pack if that ends it.
-func (c *Core) takeIn(b *build, end wire.Slot) {
+func (c *Core) takeIn(b *build) {
 	count := slices.IndexFunc(b.queue[:b.launched], func(it *item) bool { return it.want != nil })
 	if count < 0 {
 		count = b.launched
@@ -136,7 +158,7 @@ func (c *Core) takeIn(b *build, end wire.Slot) {
 	var err error
 	c.cfg.LongWork(func() {
 		if err = errNoRoom; spare > 2*aheadBytes {
-			err = b.draft.write(func() error { return b.add(ready, end) })
+			err = b.draft.write(func() error { return b.add(ready) })
 		}
 	}, func() {
 		for _, it := range ready {
@@ -151,19 +173,24 @@ func (c *Core) takeIn(b *build, end wire.Slot) {
 		if c.endBuild(b); err != nil {
 			c.failed("build", b.of.first, err)
 		}
-		if err != nil || b.of.offerOf(b.turn) != nil {
+		switch o := b.copies; {
+		case err == nil && o != nil && o.pack == b.draft.pack:
+			c.serve(o, b.draft)
+			c.turns.news = true
+			c.metrics.copied.Inc()
+		case err == nil && o == nil && b.of.offerOf(b.turn) == nil:
+			o = newOffer(b.draft.pack, b.turn)
+			b.of.add(o)
+			c.serve(o, b.draft)
+			c.metrics.built.Inc()
+		default:
 			c.discard(b.draft)
-			return
 		}
-		o := newOffer(b.draft.pack, b.turn)
-		b.of.add(o)
-		c.serve(o, b.draft)
-		c.metrics.built.Inc()
 	})
 }
 
 // add belongs in a Work.
-func (b *build) add(items []*item, end wire.Slot) (err error) {
+func (b *build) add(items []*item) (err error) {
 	for _, it := range items {
 		if it.block != nil {
 			err = b.builder.AddBlock(it.block)
@@ -173,7 +200,7 @@ func (b *build) add(items []*item, end wire.Slot) (err error) {
 		if err != nil {
 			return err
 		}
-		if last, bytes := b.builder.Progress(); len(b.builder.Wanted()) == 0 && (last == end || bytes >= largeBytes) {
+		if last, bytes := b.builder.Progress(); len(b.builder.Wanted()) == 0 && (last == b.end || bytes >= largeBytes) {
 			built, err := b.builder.Finish()
 			if err == nil {
 				b.draft.finish(built)

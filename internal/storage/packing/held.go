@@ -10,15 +10,15 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// One check serves a new disk, a successor that adopts a bucket, and the routine: it reads a stripe's tree and one of its chunks.
-// The routine makes 500 a day. If a hundredth of the chunks is lost, that shows within a day 99 times in 100. Any loss has every stripe
-// checked. A lone rotten chunk may stay unfound, and costs only its own row one fault of the margin.
+// One check serves a new disk, a successor that adopts a bucket, and the routine (watch.go): it reads a stripe's tree and one of its
+// chunks. Any loss has every stripe checked.
 
 const (
-	sampleTicks = 24 * 60 * 60 * ticksPerSecond / 500
 	// startSamples are checked after each start, beside the oldest and the newest stripe.
 	startSamples = 8
 	checksAtOnce = 8
+	// maxPause is the ticks between two tries of an archive that has long been down.
+	maxPause = 3 * 60 * ticksPerSecond
 )
 
 // holdings says of each ordered pack whether the node holds its stripe. The sets have the packs' slots.
@@ -62,7 +62,13 @@ func (c *Core) HeldThrough() wire.Slot {
 // HoldsSigned reports whether the node holds each stripe that a certificate counts on, and has no reason to doubt that.
 func (c *Core) HoldsSigned() bool {
 	h := &c.held
-	return h.doubts == 0 && len(h.unheld.Without(h.excused...).Without(h.broken...)) == 0
+	return h.doubts == 0 && !c.watch.silent() && len(h.unheld.Without(h.excused...).Without(h.broken...)) == 0
+}
+
+// ArchiveFault reports whether the node's archive is silent, or has failed to give a stripe that a certificate counts on.
+func (c *Core) ArchiveFault() bool {
+	h := &c.held
+	return c.watch.silent() || len(h.lacking.Without(h.excused...).Without(h.broken...)) > 0
 }
 
 // recallHeld trusts what was held before the start once a few samples have passed, so that a start takes no longer with age.
@@ -82,10 +88,10 @@ func (c *Core) recallHeld(through wire.Slot) {
 	}
 }
 
-func (c *Core) anyRow(p *wire.Pack) int { return c.cfg.Rand().IntN(pack.Rows(p)) }
+func (c *Core) anyRow(p *wire.Pack) int { return c.cfg.Rand().IntN(max(pack.Rows(p), 1)) }
 
-// hasStripe is false for a pack from before the node's seat was added.
-func (c *Core) hasStripe(p *wire.Pack) bool { return c.position < p.Coding.Shards }
+// hasStripe is false for an empty pack, and for one from before the node's seat was added.
+func (c *Core) hasStripe(p *wire.Pack) bool { return c.position < p.Coding.Shards && !p.Empty() }
 
 // owe takes a pack that has joined the catalog.
 func (c *Core) owe(p *wire.Pack, signed bool) {
@@ -116,15 +122,6 @@ func (c *Core) suspect(p *wire.Pack, row int) {
 	if c.isOrdered(p) && c.hasStripe(p) && !h.unheld.Has(p.First) && h.doubts < 2+startSamples &&
 		!slices.ContainsFunc(h.suspects, func(s suspect) bool { return *s.pack == *p }) {
 		h.suspects, h.doubts, c.turns.due = append(h.suspects, suspect{p, row}), h.doubts+1, true
-	}
-}
-
-// sample is the routine. Each slot is as likely as any other.
-func (c *Core) sample() {
-	if packed := c.catalog.packed(); packed > 0 && c.ticks%sampleTicks == 0 {
-		if p := c.catalog.find(1 + wire.Slot(c.cfg.Rand().Uint64N(uint64(packed)))); c.hasStripe(p) && !c.held.unheld.Has(p.First) {
-			c.check(p, c.anyRow(p), true, func() {})
-		}
 	}
 }
 
@@ -167,7 +164,7 @@ func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
 		if isDamage(err) {
 			h.lost = h.lost.With(p.Slots())
 		} else { // or an archive that is down would have every stripe read back whole
-			h.pause = min(max(2*h.pause, restTicks), sampleTicks)
+			h.pause = min(max(2*h.pause, restTicks), maxPause)
 			h.checkAfter = c.ticks + h.pause
 		}
 	})
@@ -177,10 +174,8 @@ func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
 func (c *Core) doubtAll() {
 	h := &c.held
 	h.unexplained = false
-	if first := slices.IndexFunc(c.catalog.packs, func(o Ordered) bool { return c.hasStripe(&o.Pack) }); first >= 0 { // groups only grow
-		all := spans.Set[wire.Slot]{{After: c.catalog.packs[first].Pack.First - 1, Until: c.catalog.packed()}}
-		h.unheld, h.unchecked = all, all.Without(h.lacking...)
-	}
+	all := c.catalog.striped(c.position)
+	h.unheld, h.unchecked = all, all.Without(h.lacking...)
 	for o := range c.offers() {
 		o.shelved = false
 	}

@@ -7,9 +7,10 @@ import (
 )
 
 type metrics struct {
-	built, vouched, shelved, mended, checked, sections prometheus.Counter
-	failures                                           *prometheus.CounterVec
-	packed, unheld, absent                             prometheus.Gauge
+	built, copied, vouched, shelved, mended, checked, sections prometheus.Counter
+	failures                                                   *prometheus.CounterVec
+	awaited                                                    *prometheus.GaugeVec
+	packed, unheld, absent, waiting                            prometheus.Gauge
 
 	quietUntil int // the tick before which no further failure is logged
 }
@@ -18,25 +19,59 @@ func newMetrics(registry prometheus.Registerer) metrics {
 	family := metric.Of(registry, "packs")
 	return metrics{
 		built:    family.Counter("built", "Packs that this node has built."),
+		copied:   family.Counter("copied", "Packs that it has built again for its zone."),
 		vouched:  family.Counter("vouched", "Packs that it has verified against the log."),
 		shelved:  family.Counter("stored_bytes", "Bytes of the stripes that it has stored and read back."),
 		mended:   family.Counter("repaired", "Stripes that it has rebuilt from the others'."),
 		checked:  family.Counter("checked_chunks", "Chunks of its stripes that a check has found sound."),
 		sections: family.Counter("read_sections", "Sections whose shards it has served from a pack."),
-		failures: family.CounterBy("work", "failures", "Builds, verifications, stores, checks and repairs that failed."),
+		failures: family.CounterBy("work", "failures", "Builds, verifications, stores, moves, checks and repairs that failed."),
 		packed:   family.Gauge("slot", "The last slot of the group's ordered packs."),
 		unheld:   family.Gauge("unheld_slots", "Slots of the ordered packs whose stripes the node lacks, or has yet to check."),
+		waiting:  family.Gauge("waiting_seconds", "How long the next range of slots has been complete, without a pack."),
+		awaited:  family.GaugeBy("member", "awaited", "1 for each member whose receipt or presence the next pack lacks."),
 		absent:   family.Gauge("absent_members", "Members of the group that sign for no pack now. With more than one, none is made."),
 	}
 }
 
 func (c *Core) observe() {
-	unheld := 0.0
-	for _, s := range c.held.unheld {
-		unheld += float64(s.Until - s.After)
-	}
 	absent, _ := c.absent()
 	c.metrics.packed.Set(float64(c.catalog.packed()))
-	c.metrics.unheld.Set(unheld)
+	c.metrics.unheld.Set(float64(c.held.unheld.Count()))
 	c.metrics.absent.Set(float64(absent))
+	c.metrics.waiting.Set(float64(c.turns.stood / ticksPerSecond))
+}
+
+// awaited lists the members that the next pack waits for: those that do not sign, or have given no receipt for its newest vouched offer.
+func (c *Core) awaited() (names []string) {
+	var vouched *offer
+	for _, o := range c.turns.ranges[0].offers {
+		if c.isVouched(o) {
+			vouched = o
+		}
+	}
+	for member, id := range c.members().Nodes {
+		if c.isAbsent(uint8(member)) || (vouched != nil && member < len(vouched.receipts) && vouched.receipts[member].Until == 0) {
+			names = append(names, c.cfg.Network.Name(id))
+		}
+	}
+	return names
+}
+
+// warnOfStall runs once a second.
+func (c *Core) warnOfStall() {
+	t := &c.turns
+	if c.metrics.awaited.Reset(); len(t.ranges) == 0 || t.ranges[0].first != t.stoodAt || !c.cfg.Network.EverUsed(c.group) {
+		if t.stood, t.stoodAt = 0, 0; len(t.ranges) > 0 {
+			t.stoodAt = t.ranges[0].first
+		}
+		return
+	}
+	awaited := c.awaited()
+	for _, name := range awaited {
+		c.metrics.awaited.WithLabelValues(name).Set(1)
+	}
+	if t.stood += ticksPerSecond; t.stood%int(StalledAfter/TickEvery) == 0 {
+		c.cfg.Log.Warn("no pack is being made, so the shards stay", "first_slot", t.stoodAt, "waiting_for", awaited)
+	}
 }

@@ -25,6 +25,7 @@ type offer struct {
 	// The rest is this node's own part.
 	draft            *draft
 	unsound, shelved bool
+	copied           bool // it has begun to build the same pack for its zone
 	tries, restUntil int
 }
 
@@ -62,7 +63,7 @@ func (c *Core) rangeAt(first wire.Slot) *open {
 }
 
 func (c *Core) tellOffers() {
-	m := &wire.PackOffers{Signs: c.signs(), Zone: c.cfg.Zone, Lacks: c.lacks()}
+	m := &wire.PackOffers{Signs: c.signs(), Zone: c.cfg.Zone, Lacks: c.lacks(), Holds: c.holds()}
 	for o := range c.offers() {
 		told := wire.PackOffer{Pack: o.pack, Turn: o.turn, Vouchers: o.vouchers, Drafted: o.draft != nil}
 		if o.shelved {
@@ -83,6 +84,9 @@ func (c *Core) hearOffers(from uint8, m *wire.PackOffers) {
 	c.reviewEpoch()
 	c.noteLacks(from, m.Lacks)
 	p := &c.turns.peers[from]
+	if isTellable(m.Holds) {
+		p.holds = m.Holds
+	}
 	if p.heardAt, p.zone = max(c.ticks, 1), m.Zone; m.Signs {
 		p.signedAt = p.heardAt
 	}

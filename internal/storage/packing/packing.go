@@ -10,13 +10,16 @@
 //
 // These hold whatever the clocks say, and whoever builds:
 //
-//   - A voucher is signed only for a draft that has passed pack.Stripes.Verify on this node's own disk.
+//   - A voucher is signed only for a draft that has passed pack.Stripes.Verify on this node's own disk, or for an empty pack
+//     of slots that its operator has given up.
 //   - A receipt is signed only for a pack with its vouchers, whose stripe this start has read back from where it is kept.
 //   - A receipt expires after ReceiptLife. So once KnownThrough is that far past a start, the node knows of every pack that it has
 //     signed for. So it does if no unpacked range had ended by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
 //   - A stripe counts as held only once it has been read, and no longer after any read of it has failed (held.go).
 //   - Every chunk is checked against the pack's root before it is used or served (chunks.go).
+//
+// One member of each other zone builds the same pack again, so that no stripe crosses between zones (copy.go).
 //
 // A pack that is not in the catalog is still served, since a recovery may have lost its certificate after the shards went (read.go).
 package packing
@@ -38,6 +41,8 @@ const (
 	// RangeSlots make a pack. They take about 8 s at the peak, and 4 minutes in an idle log.
 	RangeSlots    = 1024
 	usualPatience = 2 * time.Minute
+	// StalledAfter is well past the turn of an absent builder, and the wait for an absent signer.
+	StalledAfter = 10 * time.Minute
 	// restTicks lie between two tries of what has failed.
 	restTicks = ticksPerSecond
 )
@@ -76,6 +81,7 @@ type Core struct {
 	catalog catalog
 	held    holdings
 	shelf   shelf
+	watch   watch
 	drafts  drafts
 	turns   turns
 	blocks  []*blockAsk
@@ -88,16 +94,19 @@ type Core struct {
 }
 
 // Start takes the packs that the node knew to be ordered, and the slot through which it held their stripes.
-func Start(cfg node.Config, host Host, ordered []Ordered, heldThrough wire.Slot) (*Core, error) {
+func Start(cfg node.Config, host Host, ordered []wire.CatalogEntry, heldThrough wire.Slot) (*Core, error) {
 	pace := cfg.Archiving.Packing
 	c := &Core{
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
 		rangeSlots: cmp.Or(pace.RangeSlots, RangeSlots), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
-		chunks: newChunks(cfg), reads: newReads(),
+		catalog: catalog{told: map[uint8][]wire.CatalogEntry{}}, chunks: newChunks(cfg), reads: newReads(),
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)
 	c.fetcher, c.turns.peers[c.position].zone = retrieval.NewNearbyFetcher(cfg, nearby{c}), cfg.Zone
-	c.shelf = shelf{fs: cfg.FS, dir: cfg.Dir, archive: cfg.Archiving.Archive, stripe: c.position}
+	c.shelf = shelfOf(cfg)
+	if err := c.shelf.requireArchive(); err != nil {
+		return nil, err
+	}
 	for _, o := range ordered {
 		c.catalog.add(o)
 	}
@@ -131,6 +140,10 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 			c.hearOffers(member, m)
 		case *wire.Shards:
 			c.fetcher.Receive(from, m)
+		case *wire.AskCatalog:
+			c.serveCatalog(from, m)
+		case *wire.Catalog:
+			c.hearCatalog(member, m.Entries)
 		case *wire.AskChunk:
 			c.serveChunk(member, m)
 		case *wire.FoundChunk:
@@ -147,9 +160,11 @@ func (c *Core) Tick() {
 	c.reviewRanges()
 	c.passTime()
 	c.dropDrafts()
-	c.sample()
+	c.watchShelf()
+	c.reads.parts.tick()
 	if c.ticks%ticksPerSecond == 1 {
 		c.reviewBroken()
+		c.warnOfStall()
 		c.turns.news = true
 	}
 	c.turns.due = true

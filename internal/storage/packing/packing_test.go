@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/fitness"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/pack"
@@ -72,7 +73,33 @@ func TestANewDiskAdoptsItsArchive(t *testing.T) {
 	require.GreaterOrEqual(t, sum("packs_checked_chunks_total", n), float64(len(r.packs)-1))
 }
 
-func TestTheRoutineFindsALostArchive(t *testing.T) {
+func TestANodeSoonFindsItsArchiveEmptiedOrSilent(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	n := r.nodes[0]
+	r.Filter = dropping[*wire.PackOffers] // so that no new pack shows it
+	r.Run(2 * patience)
+	archiveOf(n).Down = true
+	require.True(t, r.RunUntil(26*time.Second, func() bool { return !n.Core.Ready() }))
+	archiveOf(n).Down = false
+	r.awaitReady()
+	first := stripesOf(n)[0]
+	clear(archiveOf(n).Files)
+	require.True(t, r.RunUntil(6*time.Second, func() bool { return !n.Core.Ready() }))
+	r.awaitReady()
+	require.Contains(t, archiveOf(n).Files, first)
+}
+
+func TestTheRoundOfListsFindsOneMissingStripe(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Archiving.ScrubBytes = 1, 8<<30 }) // a list in 3 s
+	r.await("there are many packs", func() bool { return len(r.packs) > 100 })
+	n := r.nodes[0]
+	lost := stripesOf(n)[40]
+	delete(archiveOf(n).Files, lost)
+	require.True(t, r.RunUntil(5*time.Second, func() bool { return archiveOf(n).Files[lost] != nil }))
+}
+
+func TestSamplesFindRot(t *testing.T) {
 	r := newRig(t, 4)
 	r.release(1, 1000)
 	n := r.nodes[0]
@@ -83,8 +110,13 @@ func TestTheRoutineFindsALostArchive(t *testing.T) {
 		}
 	}
 	r.Run(time.Second)
-	clear(archiveOf(n).Files)
-	require.True(t, r.RunUntil(3*time.Minute, func() bool { return archiveOf(n).Files[first] != nil }))
+	sound := bytes.Clone(archiveOf(n).Files[first])
+	for _, file := range archiveOf(n).Files {
+		for at := 130; at < len(file)-1000; at += pack.ChunkBytes { // in each chunk, and not in the tree
+			file[at]++
+		}
+	}
+	require.True(t, r.RunUntil(3*time.Minute, func() bool { return bytes.Equal(archiveOf(n).Files[first], sound) }))
 }
 
 func TestARottenChunkIsMendedOnceItIsRead(t *testing.T) {
@@ -97,6 +129,18 @@ func TestARottenChunkIsMendedOnceItIsRead(t *testing.T) {
 	files[name][1000]++ // in the first frame, which that batch has filled
 	r.readBack()
 	r.await("the file is mended", func() bool { return bytes.Equal(files[name], sound) })
+}
+
+func TestANodeThatIsAskedReadsItsOwnParity(t *testing.T) {
+	r := newRig(t, 5)
+	r.release(1, 1000)
+	r.Run(5 * time.Second) // until no draft is left to answer from
+	n, b := r.nodes[4], r.batches[0]
+	name := stripesOf(n)[(b.slot-1)/rangeSlots]
+	sound := bytes.Clone(archiveOf(n).Files[name])
+	archiveOf(n).Files[name][130]++
+	r.gateway.Send(&wire.AskShards{Sections: []wire.SectionName{{Slot: b.slot, Batch: b.root, Chain: 1}}}, n.ID)
+	require.True(t, r.RunUntil(2*time.Second, func() bool { return bytes.Equal(archiveOf(n).Files[name], sound) }))
 }
 
 func TestPacksDoWithoutOneMemberButNotTwo(t *testing.T) {
@@ -298,8 +342,10 @@ func TestATightDiskArchivesShardsOnlyOncePacksAreBehind(t *testing.T) {
 	r.await("shards are archived", func() bool { return len(stripesOf(n)) < len(archiveOf(n).Files) })
 }
 
-func TestOnlyStripesCrossZones(t *testing.T) {
-	r := newRig(t, 12, func(n *sim.Node) { n.Zone = fmt.Sprint(n.ID.Index % 3) })
+func TestEachZoneBuildsItsOwnCopy(t *testing.T) {
+	r := newRig(t, 12, func(n *sim.Node) {
+		n.Zone, n.Archiving.Packing.Patience = fmt.Sprint(n.ID.Index%3), time.Minute
+	})
 	crossed, saved := 0, 0
 	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 		switch m.(type) {
@@ -315,11 +361,170 @@ func TestOnlyStripesCrossZones(t *testing.T) {
 	for _, b := range r.batches {
 		saved += int(b.Header.Length())
 	}
-	require.InDelta(t, 8.0/7, float64(crossed)/float64(saved), 0.1)
+	require.Less(t, float64(crossed)/float64(saved), 0.25, "only the chunks with the blocks cross, and not 8 stripes of which 7 make the pack")
+	require.GreaterOrEqual(t, sum("packs_copied_total", r.nodes...), float64(2*len(r.packs)))
+}
+
+func TestAZoneWhoseCopyFailsTakesItsStripesFromTheBuilder(t *testing.T) {
+	r := newRig(t, 12, func(n *sim.Node) { n.Zone = fmt.Sprint(n.ID.Index % 3) })
+	r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, is := m.(*wire.Shards); is && to.ID.Role == wire.RoleStorage && to.Zone == "2" {
+			return nil
+		}
+		return m
+	}
+	r.release(4, 100_000)
+	r.readBack()
 }
 
 func TestAGroupOfOnePacks(t *testing.T) {
 	r := newRig(t, 1)
 	r.release(2, 100_000)
 	r.readBack()
+}
+
+// keepAll has packed batches, whose shards are all still there.
+func keepAll(t *testing.T) *rig {
+	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.KeepBytes = 1 << 30 })
+	r.save(6, 100_000)
+	r.awaitPacked()
+	r.Run(10 * time.Second)
+	return r
+}
+
+func TestNodesThatAreAloneWithAPackKeepItsShards(t *testing.T) {
+	for name, index := range map[string]func(*sim.Node){
+		"with their indexes": func(*sim.Node) {},
+		"with new ones": func(n *sim.Node) {
+			files := n.Disk.FS
+			n.Wipe()
+			n.Disk.FS = files
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := keepAll(t)
+			for _, n := range r.nodes[:3] {
+				n.Wipe()
+			}
+			for _, n := range r.nodes[3:] {
+				n.Kill()
+				index(n)
+				n.Archiving.KeepBytes = 0
+				require.NoError(t, n.Start())
+			}
+			r.Run(2 * time.Minute)
+			r.readBack()
+		})
+	}
+}
+
+func TestTheShardsOfManySegmentsGoAtOnce(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.KeepBytes, n.Archiving.SegmentBytes = 1<<30, 4<<10 })
+	r.save(60, 10_000)
+	r.awaitPacked()
+	r.Run(2 * time.Minute) // until old receipts have expired
+	n := r.nodes[0]
+	n.Archiving.KeepBytes = 0
+	r.restart(n)
+	require.True(t, r.RunUntil(12*time.Second, func() bool { return sum("storage_freed_segments_total", n) >= 55 }))
+}
+
+func TestStripesLeaveTheDiskForANewArchive(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Archive = nil })
+	r.release(2, 100_000)
+	for _, n := range r.nodes {
+		n.Archiving.Archive = sim.NewArchive()
+		archiveOf(n).Forgetful = true
+		r.restart(n)
+	}
+	r.Run(10 * time.Second)
+	r.readBack()
+	for _, n := range r.nodes {
+		archiveOf(n).Forgetful = false
+		r.restart(n)
+	}
+	r.await("no stripe is on a disk", func() bool {
+		return !slices.ContainsFunc(r.nodes, func(n *sim.Node) bool {
+			return slices.ContainsFunc(n.Disk.Files(), func(name string) bool { return strings.HasSuffix(name, ".stripe") })
+		})
+	})
+	r.Run(5 * time.Second)
+	r.readBack()
+
+	r.nodes[0].Kill()
+	r.nodes[0].Archiving.Archive = nil
+	require.ErrorContains(t, r.nodes[0].Start(), "[archive]")
+}
+
+func TestPacksPassOverLostSlots(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	r.Filter = dropping[*wire.PackOffers]
+	r.Run(2 * patience)
+	r.save(3, 100_000)
+	beside := r.batches[len(r.batches)-3]
+	r.Run(5 * time.Second)
+	lost := spans.Of(r.packs[0].Pack.Last, r.head) // with each slot that has ordered a pack
+	r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if history, is := m.(*wire.History); is && to.ID.Role == wire.RoleStorage &&
+			slices.ContainsFunc(history.Slots, func(b wire.FinalBlock) bool { return lost.Has(b.Block.Header.Slot) }) {
+			return nil
+		}
+		return m
+	}
+	for _, n := range r.nodes {
+		n.LostSlots = spans.Set[wire.Slot]{lost}
+		r.restart(n)
+	}
+	r.awaitReady()
+	r.save(3, 100_000)
+	r.awaitPacked()
+	r.Run(20 * time.Second)
+	require.True(t, slices.ContainsFunc(r.packs, func(o wire.OrderedPack) bool { return o.Pack.Empty() && o.Pack.Slots().Has(beside.slot) }))
+	require.True(t, hasShards(r.nodes[1], beside))
+
+	r.nodes[0].Wipe()
+	r.restart(r.nodes[0])
+	r.awaitReady()
+	r.readBack()
+}
+
+func TestAnEmptyPackNeedsVouchersWhoseOperatorsHaveGivenUpItsSlots(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	r.Filter = dropping[*wire.PackOffers]
+	r.Run(10 * time.Second)
+	r.nodes[0].LostSlots = spans.Set[wire.Slot]{spans.Of(r.packed(), r.head)}
+	goal := r.head
+	r.restart(r.nodes[0])
+	r.Filter = nil
+	r.await("those slots are packed", func() bool { return r.packed() >= goal })
+	require.False(t, slices.ContainsFunc(r.packs, func(o wire.OrderedPack) bool { return o.Pack.Empty() }))
+}
+
+func TestALiarCannotAddToANewDisksCatalog(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(2, 1000)
+	r.await("there are many packs", func() bool { return len(r.packs) > 5 })
+	lies := 0
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if catalog, is := m.(*wire.Catalog); is && from != r.nodes[1] {
+			return nil
+		} else if is {
+			catalog.Entries[0].Pack.Root[0]++
+			lies++
+		}
+		return m
+	}
+	r.nodes[0].Wipe()
+	r.restart(r.nodes[0])
+	r.awaitReady()
+	require.Positive(t, lies)
+}
+
+func TestTheMetricsNameAMemberThatGivesNoReceipt(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { archiveOf(n).Down = n.ID.Index >= 2 })
+	r.Run(30 * time.Second)
+	require.EqualValues(t, 2, sum("packs_awaited", r.nodes[0]))
+	require.Greater(t, sum("packs_waiting_seconds", r.nodes[0]), 20.0)
 }

@@ -12,6 +12,8 @@ const (
 	// The newest parts are kept up to keptPartBytes, each counting for partBytes more. A page of history then reads each frame once.
 	keptPartBytes, partBytes = 32 << 20, 1 << 10
 	loadsAtOnce              = 32
+	// All go once nothing was loaded for keptPartTicks, so that the next audit reads the stripes again.
+	keptPartTicks = 4 * ticksPerSecond
 )
 
 // part is a pack's index or one of its frames, decoded. It never changes once it is loaded.
@@ -33,6 +35,7 @@ type parts struct {
 	byKey   map[partKey]*part
 	kept    []partKey // oldest first
 	bytes   int
+	idle    int // ticks
 	loading int
 	queue   []func()
 }
@@ -54,7 +57,7 @@ func (c *Core) load(p *wire.Pack, f *pack.Frame, use func(*part)) {
 	t := &part{waiting: []func(*part){use}}
 	all.byKey[key] = t
 	all.queue = append(all.queue, func() {
-		c.fetchExtent(p, extent, func(chunks [][]byte) {
+		fetchExtent(p, extent, c.gatherChecking, func(chunks [][]byte) {
 			err := errNoChunk
 			c.cfg.Work(func() {
 				if chunks != nil {
@@ -82,20 +85,41 @@ func (all *parts) end(key partKey, t *part, loaded bool) {
 		t = nil
 		delete(all.byKey, key)
 	}
-	for all.bytes > keptPartBytes {
-		all.bytes -= all.byKey[all.kept[0]].bytes + partBytes
-		delete(all.byKey, all.kept[0])
-		all.kept = all.kept[1:]
-	}
-	all.loading--
+	all.trim(keptPartBytes)
+	all.loading, all.idle = all.loading-1, 0
 	for _, use := range waiting {
 		use(t)
 	}
 	all.start()
 }
 
+func (all *parts) trim(bytes int) {
+	for all.bytes > bytes {
+		all.bytes -= all.byKey[all.kept[0]].bytes + partBytes
+		delete(all.byKey, all.kept[0])
+		all.kept = all.kept[1:]
+	}
+}
+
+func (all *parts) tick() {
+	if all.idle++; all.idle > keptPartTicks {
+		all.trim(0)
+	}
+}
+
+// gatherChecking is gather, and also reads the node's own chunk of the row. An audit asks every node, and so has all stripes read.
+func (c *Core) gatherChecking(p *wire.Pack, row int, wanted []uint8, done func([]pack.Chunk)) {
+	if c.hasStripe(p) && !slices.Contains(wanted, c.position) && c.isOrdered(p) && !c.held.unheld.Has(p.First) {
+		c.readChunk(p, pack.Address{Stripe: c.position, Row: row}, func(*pack.Chunk) {})
+	}
+	c.gather(p, row, wanted, done)
+}
+
+// gatherer gets the chunks of some stripes in one row, or else nil.
+type gatherer func(p *wire.Pack, row int, stripes []uint8, done func([]pack.Chunk))
+
 // fetchExtent runs done as a later event, with the data of the extent's chunks in order, or with nil.
-func (c *Core) fetchExtent(p *wire.Pack, extent pack.Extent, done func([][]byte)) {
+func fetchExtent(p *wire.Pack, extent pack.Extent, gather gatherer, done func([][]byte)) {
 	addresses := extent.Chunks(p)
 	got, open := make([][]byte, len(addresses)), 0
 	for first := 0; first < len(addresses); open++ {
@@ -104,7 +128,7 @@ func (c *Core) fetchExtent(p *wire.Pack, extent pack.Extent, done func([][]byte)
 		for ; first < len(addresses) && addresses[first].Row == row; first++ {
 			stripes = append(stripes, addresses[first].Stripe)
 		}
-		c.gather(p, row, stripes, func(chunks []pack.Chunk) {
+		gather(p, row, stripes, func(chunks []pack.Chunk) {
 			for i := range chunks {
 				into[i] = chunks[i].Data
 			}

@@ -2,9 +2,11 @@ package packing
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/dispersal"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -21,36 +23,49 @@ type reads struct {
 	requests int
 	bySender map[wire.NodeID]int
 	parts    parts
-	// loose are the packs on the shelf that end past the catalog. listed has the folders that were searched for them, or are being.
-	loose  []wire.Pack
-	listed map[string]bool
+	// loose are the packs on the shelf that the catalog lacks. listed has the folders that were searched for them, or are being.
+	loose     []wire.Pack
+	listed    map[string]bool
+	listedFor spans.Set[wire.Slot] // the host's unpacked slots at that time
 }
 
 func newReads() reads {
 	return reads{bySender: map[wire.NodeID]int{}, listed: map[string]bool{}, parts: parts{byKey: map[partKey]*part{}}}
 }
 
+// unpacked has the slots for which a pack without a certificate may have more than the catalog's: that leaves out batches that were given up.
+func (c *Core) unpacked() spans.Set[wire.Slot] {
+	return c.host.Unpacked().With(spans.Of(c.catalog.packed(), math.MaxUint64))
+}
+
 func (c *Core) noteLoose(p wire.Pack) {
-	if r := &c.reads; p.Last > c.catalog.packed() && p.Coding.Group == c.group && !slices.Contains(r.loose, p) {
+	if r := &c.reads; c.unpacked().Overlaps(p.Slots()) && !c.isOrdered(&p) && p.Coding.Group == c.group && !slices.Contains(r.loose, p) {
 		r.loose = append(r.loose, p)
 	}
 }
 
 func (c *Core) dropLoose() {
-	c.reads.loose = slices.DeleteFunc(c.reads.loose, func(p wire.Pack) bool { return p.Last <= c.catalog.packed() })
+	unpacked := c.unpacked()
+	c.reads.loose = slices.DeleteFunc(c.reads.loose, func(p wire.Pack) bool { return c.isOrdered(&p) || !unpacked.Overlaps(p.Slots()) })
 }
 
 // packsOf returns the packs that may have a slot. The first question about a folder has it searched, and its asker tries again.
-func (c *Core) packsOf(slot wire.Slot) []wire.Pack {
-	if p := c.catalog.find(slot); p != nil {
-		return []wire.Pack{*p}
+func (c *Core) packsOf(slot wire.Slot) (packs []wire.Pack) {
+	if p := c.catalog.find(slot); p != nil && !p.Empty() {
+		packs = append(packs, *p)
 	}
-	r, folder, packed := &c.reads, folderOf(slot), c.catalog.packed()
-	if _, newest := c.host.Slots(); slot != 0 && slot <= newest && !r.listed[folder] && !c.Learning() {
+	r, folder, unpacked := &c.reads, folderOf(slot), c.unpacked()
+	if now := c.host.Unpacked(); !slices.Equal(now, r.listedFor) {
+		r.listedFor = now
+		clear(r.listed)
+	}
+	if _, newest := c.host.Slots(); slot != 0 && slot <= newest && unpacked.Has(slot) && !r.listed[folder] && !c.Learning() {
 		r.listed[folder] = true
+		before := (slot - 1) / folderSlots * folderSlots
+		wanted := unpacked.Without(spans.Of(0, before), spans.Of(before+folderSlots, math.MaxUint64))
 		var found []wire.Pack
 		var err error
-		c.cfg.Work(func() { found, err = c.shelf.list(folder, packed) }, func() {
+		c.cfg.Work(func() { found, err = c.shelf.list(wanted) }, func() {
 			for _, p := range found {
 				c.noteLoose(p)
 			}
@@ -59,7 +74,19 @@ func (c *Core) packsOf(slot wire.Slot) []wire.Pack {
 			}
 		})
 	}
-	return slices.DeleteFunc(slices.Clone(r.loose), func(p wire.Pack) bool { return !p.Slots().Has(slot) })
+	return append(packs, slices.DeleteFunc(slices.Clone(r.loose), func(p wire.Pack) bool { return !p.Slots().Has(slot) })...)
+}
+
+// Striped finds the packs of some slots whose stripes the node has, with or without a certificate, unless it knows them to be damaged.
+func (c *Core) Striped(slots spans.Set[wire.Slot], done func([]wire.Pack, error)) {
+	var found []wire.Pack
+	var err error
+	c.cfg.Work(func() { found, err = c.shelf.list(slots) }, func() {
+		for _, p := range found {
+			c.noteLoose(p)
+		}
+		done(slices.DeleteFunc(found, func(p wire.Pack) bool { return c.isOrdered(&p) && c.held.lost.Has(p.First) }), err)
+	})
 }
 
 // request completes the answers to one AskShards.
@@ -128,7 +155,7 @@ func (c *Core) lookUp(q *request, done func()) {
 			if s != nil && !s.Absent() {
 				q.found[i], q.bytes, packs = s, q.bytes+len(s.Data), packs[:1]
 			} else if !read {
-				q.answers[i].Cause = wire.StorageCatchingUp
+				q.answers[i].Cause = wire.StorageBusy
 			}
 			try(packs[1:])
 		})

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"maps"
 	"path"
 	"slices"
 
@@ -13,6 +15,8 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/durable"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -22,11 +26,14 @@ import (
 // settle every byte, so a name never gets other bytes, and a successor's file is the same as its predecessor's.
 
 const (
+	shelfDir    = "packs"
 	headerBytes = 128
 	// A folder has the packs that begin in folderSlots, which are about as many as one answer of a bucket lists.
 	folderSlots = 1 << 20
 	// readBackRows are read at a time.
 	readBackRows = 64
+	// archivedMark is a file on the disk, which is there before any stripe goes to the archive.
+	archivedMark = "stripes-are-archived"
 )
 
 // errDamaged says that a file was read, and is wrong.
@@ -42,9 +49,39 @@ type shelf struct {
 	dir     string
 	archive node.Archive // or nil
 	stripe  uint8
+	// archiveOnly passes over the disk.
+	archiveOnly bool
 }
 
-func folderOf(slot wire.Slot) string { return fmt.Sprintf("packs/%08x", uint64((slot-1)/folderSlots)) }
+func shelfOf(cfg node.Config) shelf {
+	_, position := cfg.Network.Position(cfg.Self.Index)
+	return shelf{fs: cfg.FS, dir: cfg.Dir, archive: cfg.Archiving.Archive, stripe: position}
+}
+
+// CheckShelf reads a little of a pack's stripe, for a node that is not running. Its error wraps disklog.ErrHollow if that is lost.
+func CheckShelf(cfg node.Config, p *wire.Pack) error {
+	s := shelfOf(cfg)
+	if s.stripe >= p.Coding.Shards {
+		return nil
+	}
+	err := s.check(p, 0)
+	if isDamage(err) {
+		return fmt.Errorf("%w: it lacks the stripe of slots %d to %d, which the backup counts on", disklog.ErrHollow, p.First, p.Last)
+	}
+	return err
+}
+
+// requireArchive keeps a node from taking its stripes for lost because of a mistake in its settings.
+func (s shelf) requireArchive() error {
+	if _, err := s.fs.Stat(s.onDisk(archivedMark)); err == nil && s.archive == nil {
+		return errors.New("its stripes are in an archive, so node.toml needs its [archive] table back")
+	}
+	return nil
+}
+
+func folderOf(slot wire.Slot) string {
+	return fmt.Sprintf("%s/%08x", shelfDir, uint64((slot-1)/folderSlots))
+}
 
 const nameFormat = "%016x-%016x-"
 
@@ -63,6 +100,9 @@ func (s shelf) onDisk(name string) string { return s.fs.PathJoin(s.dir, name) }
 
 // get is node.Archive's.
 func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
+	if s.archiveOnly {
+		return s.archive.Get(name, offset, length)
+	}
 	file, err := s.fs.Open(s.onDisk(name))
 	if errors.Is(err, fs.ErrNotExist) && s.archive != nil {
 		return s.archive.Get(name, offset, length)
@@ -88,7 +128,7 @@ func (s shelf) put(d *draft, toArchive bool) error {
 	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
 	name, content := nameOf(&d.pack), io.NewSectionReader(whole, 0, headerBytes+d.size+int64(len(whole.tail)))
 	if _, err := s.fs.Stat(s.onDisk(name)); errors.Is(err, fs.ErrNotExist) && toArchive && s.archive != nil {
-		return s.archive.Put(name, content)
+		return s.upload(name, content)
 	}
 	if err := durable.MkdirAll(s.fs, s.onDisk(path.Dir(name)), 0o700); err != nil {
 		return err
@@ -97,6 +137,70 @@ func (s shelf) put(d *draft, toArchive bool) error {
 		_, err := io.Copy(file, content)
 		return err
 	})
+}
+
+func (s shelf) upload(name string, content *io.SectionReader) error {
+	if _, err := s.fs.Stat(s.onDisk(archivedMark)); err != nil {
+		if err := durable.Replace(s.fs, s.onDisk(archivedMark), func(vfs.File) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return s.archive.Put(name, content)
+}
+
+// anyOnDisk returns a pack whose stripe is on the disk, and sound. It returns nil if there is none.
+func (s shelf) anyOnDisk() (*wire.Pack, error) {
+	folders, err := s.fs.List(s.onDisk(shelfDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	s.archive = nil
+	for _, folder := range slices.Sorted(slices.Values(folders)) {
+		for p, err := range s.packsIn(path.Join(shelfDir, folder), func(spans.Span[wire.Slot]) bool { return true }) {
+			if err != nil {
+				return nil, err
+			} else if s.readBack(&p) == nil {
+				return &p, nil
+			}
+		}
+	}
+	return nil, err
+}
+
+// move deletes a stripe from the disk once it has read all of it back from the archive.
+func (s shelf) move(p *wire.Pack) error {
+	name := nameOf(p)
+	file, err := s.fs.Open(s.onDisk(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if s.archiveOnly = true; s.readBack(p) != nil {
+		if err := s.upload(name, io.NewSectionReader(file, 0, info.Size())); err != nil {
+			return err
+		} else if err := s.readBack(p); err != nil {
+			return err
+		}
+	}
+	return s.fs.Remove(s.onDisk(name))
+}
+
+// leastFileBytes leaves out the tree's lengths and proof.
+func leastFileBytes(p *wire.Pack) int64 {
+	return headerBytes + int64(pack.StripeBytes(p)) + int64(pack.Rows(p)*len(sig.Hash{}))
+}
+
+// probe reads one byte near a file's end.
+func (s shelf) probe(p *wire.Pack) error {
+	data, err := s.get(nameOf(p), leastFileBytes(p)-1, 1)
+	if err == nil && len(data) == 0 {
+		return fmt.Errorf("%w: it is too short", errDamaged)
+	}
+	return err
 }
 
 // prover reads a file's tree, and checks all of it.
@@ -148,33 +252,67 @@ func (s shelf) readBack(p *wire.Pack) error {
 	return err
 }
 
-// list returns the packs of a folder's files that end past a slot. It passes over a file whose header is damaged.
-func (s shelf) list(folder string, after wire.Slot) (packs []wire.Pack, _ error) {
-	names, err := s.fs.List(s.onDisk(folder))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+// files lists a folder by name. It leaves out the archive's files if that may not be listed, and then fails with errors.ErrUnsupported.
+func (s shelf) files(folder string) (_ map[string]node.ArchivedFile, err error) {
+	all := map[string]node.ArchivedFile{}
 	if s.archive != nil {
-		files, err := s.archive.List(folder + "/0") // with which every name begins, since a prefix cannot end in a slash
-		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-			return nil, err
-		}
+		var files []node.ArchivedFile
+		files, err = s.archive.List(folder + "/0") // with which every name begins, since a prefix cannot end in a slash
 		for _, file := range files {
-			names = append(names, file.Name)
+			all[file.Name] = file
 		}
 	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		var first, last wire.Slot
-		if _, err := fmt.Sscanf(name, nameFormat, &first, &last); err != nil || last <= after {
-			continue
+	names, diskErr := s.fs.List(s.onDisk(folder))
+	if diskErr != nil && !errors.Is(diskErr, fs.ErrNotExist) {
+		return nil, diskErr
+	}
+	for _, name := range names {
+		if info, err := s.fs.Stat(s.onDisk(path.Join(folder, name))); err == nil { // or else it has just gone to the archive
+			all[name] = node.ArchivedFile{Name: name, Size: info.Size()}
 		}
-		header, err := s.get(path.Join(folder, name), 0, headerBytes)
-		if err != nil && !isDamage(err) {
-			return nil, err
+	}
+	return all, err
+}
+
+// packsIn yields the packs of a folder's files whose slots are wanted, and ends with any error. It passes over a file whose header is damaged.
+func (s shelf) packsIn(folder string, wanted func(spans.Span[wire.Slot]) bool) iter.Seq2[wire.Pack, error] {
+	return func(yield func(wire.Pack, error) bool) {
+		files, err := s.files(folder)
+		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			yield(wire.Pack{}, err)
+			return
 		}
-		var p wire.Pack
-		if _, err := codec.DecodePrefix(header, &p); err == nil && p.Check() == nil && nameOf(&p) == path.Join(folder, name) {
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			var p wire.Pack
+			if _, err := fmt.Sscanf(name, nameFormat, &p.First, &p.Last); err != nil || !wanted(p.Slots()) {
+				continue
+			}
+			header, err := s.get(path.Join(folder, name), 0, headerBytes)
+			if err != nil && !isDamage(err) {
+				yield(p, err)
+				return
+			}
+			_, err = codec.DecodePrefix(header, &p)
+			if err == nil && p.Check() == nil && !p.Empty() && nameOf(&p) == path.Join(folder, name) && !yield(p, nil) {
+				return
+			}
+		}
+	}
+}
+
+// list returns the packs on the shelf that have any of some slots. No range spans two folders.
+func (s shelf) list(slots spans.Set[wire.Slot]) (packs []wire.Pack, _ error) {
+	var folders []string
+	for _, span := range slots {
+		for slot := span.After + 1; slot <= span.Until; slot += folderSlots - (slot-1)%folderSlots {
+			folders = append(folders, folderOf(slot))
+		}
+	}
+	for _, folder := range slices.Compact(folders) {
+		for p, err := range s.packsIn(folder, slots.Overlaps) {
+			if err != nil {
+				return nil, err
+			}
 			packs = append(packs, p)
 		}
 	}

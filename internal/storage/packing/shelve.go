@@ -11,7 +11,10 @@ func (c *Core) startShelving() {
 		return
 	}
 	for o := range c.offers() {
-		if !c.isVouched(o) || o.shelved || c.ticks < o.restUntil {
+		if !c.isVouched(o) || o.shelved || c.ticks < o.restUntil || c.awaitsCopy(o) {
+			continue
+		} else if o.pack.Empty() {
+			o.shelved = true
 			continue
 		}
 		c.shelve(&o.pack, func(d *draft, done func(error)) {

@@ -28,13 +28,16 @@ type turns struct {
 	lowerUntil  int // the tick before which no pack needs every member
 	certifiedAt int // the tick in which a certificate was last sent
 	due, news   bool
+
+	stoodAt wire.Slot // the first of the ranges
+	stood   int       // the ticks for which it has been
 }
 
 type peer struct {
 	heardAt, signedAt int // the ticks of its last message, and of its last word that it signs; zero if there was none
 	zone              string
 	forgedAt          int
-	lacks             spans.Set[wire.Slot]
+	lacks, holds      spans.Set[wire.Slot]
 }
 
 // open is a range of slots that no ordered pack has yet.
@@ -68,7 +71,7 @@ func (c *Core) reviewRanges() {
 	t, before := &c.turns, c.turns.ranges
 	head, _ := c.host.Slots()
 	t.ranges, t.due = nil, true
-	if c.catalog.through == 0 || c.catalog.walking && len(before) == 0 { // its packs may be far behind the log's
+	if c.catalog.through == 0 || c.catalog.walk != nil && len(before) == 0 { // its packs may be far behind the log's
 		return
 	}
 	for first := c.catalog.packed() + 1; len(t.ranges) < openRanges && c.rangeEnd(first) <= head; first = c.rangeEnd(first) + 1 {

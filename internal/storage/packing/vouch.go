@@ -13,6 +13,12 @@ func (c *Core) startVouching() {
 		return
 	}
 	for o := range c.offers() {
+		if o.pack.Empty() {
+			if c.cfg.LostSlots.Overlaps(o.pack.Slots()) && !c.isVouched(o) && !o.vouchers.Has(c.position) {
+				c.vouch(o)
+			}
+			continue
+		}
 		from, found := c.source(o)
 		if !found || c.isVouched(o) || o.vouchers.Has(c.position) || o.unsound || c.ticks < o.restUntil || !c.shouldVouch(o) {
 			continue
@@ -33,7 +39,13 @@ func (c *Core) startVouching() {
 	}
 }
 
-// verify holds the only place where a voucher is signed.
+// vouch is the only place where a voucher is signed.
+func (c *Core) vouch(o *offer) {
+	c.addVoucher(o, wire.Endorsement{Index: c.position, Signature: c.cfg.Key.Sign(o.pack.VoucherDigest(c.cfg.Network, o.turn))})
+	c.turns.news = true
+	c.metrics.vouched.Inc()
+}
+
 func (c *Core) verify(o *offer, d *draft) {
 	c.getBlocks(o.pack.Last, oneBlock, func(blocks []wire.FinalBlock) {
 		var err error
@@ -52,8 +64,7 @@ func (c *Core) verify(o *offer, d *draft) {
 			if o.draft == nil {
 				c.serve(o, d)
 			}
-			c.addVoucher(o, wire.Endorsement{Index: c.position, Signature: c.cfg.Key.Sign(o.pack.VoucherDigest(c.cfg.Network, o.turn))})
-			c.metrics.vouched.Inc()
+			c.vouch(o)
 		})
 	})
 }

@@ -55,6 +55,8 @@ type Node struct {
 	Tight bool
 	// DiskFault can fail any file operation.
 	DiskFault func(errorfs.Op) error
+	// Removing, if set, is told of each file that the core is about to remove.
+	Removing func(path string)
 	// Ended and Paused, if set, are told when a running node has ended, and when it is paused or resumed.
 	Ended  func(crashed bool)
 	Paused func(is bool)
@@ -258,7 +260,12 @@ func (l *life) beforeDiskOp(op errorfs.Op) error {
 		}
 	}
 	if l.node.DiskFault != nil {
-		return l.node.DiskFault(op)
+		if err := l.node.DiskFault(op); err != nil {
+			return err
+		}
+	}
+	if op.Kind == errorfs.OpRemove && l.node.Removing != nil {
+		l.node.Removing(op.Path)
 	}
 	return nil
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/pack"
@@ -31,7 +33,7 @@ func hasPacks(seed uint64) bool {
 const (
 	packsSound = "packs_sound" // ordered packs adjoin, have the log's history, and have the signers for the margin
 	packsHeld  = "packs_held"  // a node that vouches has the stripes that it has signed for, or says that it holds
-	shardsStay = "shards_stay" // and its shards of each slot that no ordered pack has
+	shardsStay = "shards_stay" // and its shards of each slot that no ordered pack has. No node deletes its last copy of those
 )
 
 // packPatience is how long the next pack may take in the calm. Each liar may sit out a turn, and a storm makes turns long.
@@ -81,6 +83,7 @@ func (p *packing) equip(m *machine) {
 	if p == nil || m.ID.Role != wire.RoleStorage {
 		return
 	}
+	m.Removing = func(path string) { p.checkRemoval(m, path) }
 	if m.Archiving.Packing, m.Archiving.SegmentBytes = p.settings, segmentBytes/8; p.archives {
 		m.Archiving.Archive = sim.NewArchive()
 	}
@@ -215,15 +218,52 @@ func (p *packing) noteLacks(id wire.NodeID, m *wire.PackOffers) {
 	}
 }
 
-// isBroken reports whether more members than the margin say that they lack the pack of a slot. They then owe its shards.
+// isBroken reports whether so many members say that they lack the pack of a slot that the others cannot rebuild it.
 func (p *packing) isBroken(group uint8, slot wire.Slot) bool {
-	members := p.registry.Group(group)
-	lacking := slices.DeleteFunc(slices.Clone(members.Nodes), func(id wire.NodeID) bool { return !p.lacks[id].Has(slot) })
-	broken := len(lacking) > pack.MarginAt(p.registry.FirstSize(group), p.registry.FirstThresholds(group))
+	o := p.log.packed.find(group, slot)
+	lacking := slices.DeleteFunc(slices.Clone(p.registry.Group(group).Nodes[:o.Coding.Shards]), func(id wire.NodeID) bool { return !p.lacks[id].Has(slot) })
+	broken := len(lacking) > int(o.Coding.Shards-o.Coding.Needed)
 	if broken {
 		p.saw("path/broken pack")
 	}
 	return broken
+}
+
+// find returns the ordered pack of a slot, or nil.
+func (g *packedLog) find(group uint8, slot wire.Slot) *wire.Pack {
+	if at := slices.IndexFunc(g.packs, func(o orderedPack) bool { return o.Pack.Coding.Group == group && o.Pack.Slots().Has(slot) }); at >= 0 {
+		return &g.packs[at].Pack
+	}
+	return nil
+}
+
+// hasShards reports whether a machine has a record of a batch, on its disk or in its archive, in any file but one.
+func hasShards(m *machine, b orderedBatch, but string) bool {
+	if a := archiveOf(m); a != nil {
+		for name, file := range a.Files {
+			if strings.HasPrefix(name, "shards/") && bytes.Contains(file, b.root[:]) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(m.Disk.Files(), func(name string) bool {
+		return name != but && strings.Contains(name, "/shards/") && bytes.Contains(m.Disk.ReadFile(name), b.root[:])
+	})
+}
+
+// checkRemoval holds each deletion to the rule, whether or not the node would repair its mistake. Nothing is owed of a batch that
+// was given up. A node of an earlier era goes by that era's packs.
+func (p *packing) checkRemoval(m *machine, path string) {
+	if m.liar != nil || !strings.Contains(path, "/shards/") || !disklog.IsSegment(filepath.Base(path)) || m.learnt.Era() != p.registry.Era() ||
+		!slices.Contains(m.Disk.Files(), path) {
+		return
+	}
+	file, group := m.Disk.ReadFile(path), p.groupOf(m.ID)
+	for _, b := range p.log.packed.batches {
+		if b.coding.Group == group && b.slot > p.log.packed.through[group] && p.registry.GivenUp(b.slot, group, b.root) == 0 && bytes.Contains(file, b.root[:]) {
+			p.holds(shardsStay, hasShards(m, b, path), "%s deletes its shards of slot %d, which no ordered pack has", m, b.slot)
+		}
+	}
 }
 
 // checkHoldings holds an honest node to its word, at some packs and one batch.
@@ -246,10 +286,7 @@ func (p *packing) checkHoldings(m *machine, h *wire.Holdings) {
 	})
 	if len(unpacked) > 0 {
 		b := pick(p.run, unpacked[0], pick(p.run, unpacked...))
-		kept := slices.ContainsFunc(m.Disk.Files(), func(name string) bool {
-			return strings.Contains(name, "/shards/") && bytes.Contains(m.Disk.ReadFile(name), b.root[:])
-		})
-		p.holds(shardsStay, kept, "%s vouches without its shards of slot %d, which no ordered pack has", m, b.slot)
+		p.holds(shardsStay, hasShards(m, b, ""), "%s vouches without its shards of slot %d, which no ordered pack has", m, b.slot)
 	}
 }
 

@@ -44,15 +44,29 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 					k.add(name, uint8(index))
 				}
 			}
-			if !k.isLost(name.Slot, b) || len(holders)*dispersal.Kept(coding) < int(coding.Needed) {
+			if !k.isLost(name.Slot, b) {
+				continue
+			}
+			readers, awaited := s.weighStripes(name.Slot, coding.Group)
+			for index := uint8(0); awaited && index < coding.Shards; index++ {
+				k.add(name, index)
+			}
+			if len(holders)*dispersal.Kept(coding) < int(coding.Needed) {
+				holders = nil
+			}
+			if awaited || len(holders)+len(readers) == 0 {
 				continue
 			}
 			smallest := slices.MinFunc(b.Header.Sections, func(a, b wire.SectionRef) int { return cmp.Compare(a.Length, b.Length) })
+			section := wire.SectionName{Slot: name.Slot, Batch: b.Root, Chain: smallest.Chain}
+			for _, id := range readers {
+				asked[id] = append(asked[id], section)
+			}
 			for _, index := range holders {
 				if id := nodes[index]; s.silent[id] {
 					k.add(name, (index+1)%coding.Shards)
 				} else {
-					asked[id] = append(asked[id], wire.SectionName{Slot: name.Slot, Batch: b.Root, Chain: smallest.Chain})
+					asked[id] = append(asked[id], section)
 				}
 			}
 		}
@@ -63,6 +77,24 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 		}
 	}
 	return k, nil
+}
+
+// weighStripes looks at the packs of a slot that nodes have stripes of, though they owe its batches. readers have enough to read one, which
+// may be of a lost log. awaited says that one would have enough with the silent nodes.
+func (s *search) weighStripes(slot wire.Slot, group uint8) (readers []wire.NodeID, awaited bool) {
+	silent := len(slices.DeleteFunc(slices.Clone(s.n.Group(group).Nodes), func(id wire.NodeID) bool {
+		return !s.silent[id] || slices.Contains(s.gone, id)
+	}))
+	for p, holders := range s.striped {
+		switch needed := int(p.Coding.Needed); {
+		case p.Coding.Group != group || !p.Slots().Has(slot):
+		case len(holders) >= needed:
+			readers = append(readers, holders...)
+		case len(holders)+silent >= needed:
+			awaited = true
+		}
+	}
+	return readers, awaited
 }
 
 // askKept asks again for what the node was too busy for, as long as each answer has something.

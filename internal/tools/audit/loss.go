@@ -86,17 +86,18 @@ type ChainLoss struct {
 type search struct {
 	Finding
 	Witnesses
-	n      *wire.Network
-	newest wire.Slot
-	gone   []wire.NodeID
-	silent map[wire.NodeID]bool
-	chains map[wire.ChainID]*ChainLoss
-	open   map[uint8]int // by storage group: the span that its next lost batches extend
-	read   wire.Slot     // the last slot that was taken
+	n       *wire.Network
+	newest  wire.Slot
+	gone    []wire.NodeID
+	silent  map[wire.NodeID]bool
+	striped map[wire.Pack][]wire.NodeID // by the last answers
+	chains  map[wire.ChainID]*ChainLoss
+	open    map[uint8]int // by storage group: the span that its next lost batches extend
+	read    wire.Slot     // the last slot that was taken
 }
 
 // FindLoss finds the batches of which so many storage nodes say that they lack them that the rest cannot rebuild them. A node
-// that is silent counts as having its shards, unless it is among those that are gone for good.
+// that is silent counts as having its shards and stripes, unless it is among those that are gone for good.
 func FindLoss(ctx context.Context, w Witnesses, n *wire.Network, newest wire.Slot, gone []wire.NodeID) (*Finding, error) {
 	s := &search{
 		Witnesses: w, n: n, newest: newest, gone: gone,
@@ -153,7 +154,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		asking.Go(func() { answers[i] = s.Debts(ctx, id, from) })
 	}
 	asking.Wait()
-	lacking, through = debtors{}, s.newest
+	lacking, through, s.striped = debtors{}, s.newest, map[wire.Pack][]wire.NodeID{}
 	for i, id := range nodes {
 		answer, gone := answers[i], slices.Contains(s.gone, id)
 		if answer == nil {
@@ -166,6 +167,11 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		}
 		if answer.More {
 			through = min(through, max(answer.Through, from))
+		}
+		for _, p := range answer.Striped {
+			if !slices.Contains(s.striped[p], id) {
+				s.striped[p] = append(s.striped[p], id)
+			}
 		}
 		for _, b := range answer.Batches {
 			lacking[b] = append(lacking[b], id.Index)

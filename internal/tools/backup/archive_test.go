@@ -38,7 +38,7 @@ func TestARestoreRefusesAnArchiveThatIsNotAllThere(t *testing.T) {
 		require.NoError(t, os.Mkdir(archive, 0o700))
 		require.ErrorIs(t, backup.RestoreFromArchive(t.Context(), n.Network.Name(lost.ID), lost.Dir, o), disklog.ErrHollow)
 		require.ErrorIs(t, restore(), disklog.ErrHollow)
-		require.ErrorContains(t, restore(), "lacks segment")
+		require.Regexp(t, "lacks (segment|the stripe)|has nothing of this seat", restore())
 		require.NoError(t, os.CopyFS(archive, os.DirFS(archive+".away")))
 		require.NoError(t, restore())
 	}
