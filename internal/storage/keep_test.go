@@ -251,6 +251,7 @@ func TestTheDebtsOfALongHistoryTakeLittleRoom(t *testing.T) {
 func TestARewriteThatWouldSaveNothingIsNotRepeatedForEver(t *testing.T) {
 	t.Parallel()
 	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
+		cfg.Archiving.Packing.RangeSlots = 1
 		cfg.Archiving.SegmentBytes = 512 // which each sync fills
 		return Start(cfg)
 	})

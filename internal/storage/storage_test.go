@@ -284,7 +284,7 @@ func TestASlotsBatchesShareASyncAndALoneOneDoesNotWait(t *testing.T) {
 func TestThePaddingOfSmallSyncsIsFreed(t *testing.T) {
 	t.Parallel()
 	r := newRigWith(t, 1, func(cfg node.Config) (node.Core, error) {
-		cfg.Archiving.SegmentBytes = 64 << 10
+		cfg.Archiving.SegmentBytes, cfg.Archiving.Packing.RangeSlots = 64<<10, 1 // padding waits for packs, unless those are behind
 		return Start(cfg)
 	})
 	for range 600 {
