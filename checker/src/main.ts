@@ -15,14 +15,15 @@ const USAGE = `checker/check [flags]
 
   --seed TEXT         of the accounts, the load and the faults (default: a fresh one)
   --rounds N          how often to do each fault, from 1 to 20 (default 3)
-  --faults NAMES      "all", or some of these, separated by commas (default: all but the last five):
+  --faults NAMES      "all", or some of these, separated by commas (default: all but the last six):
                       ${ALL_FAULTS.join(" ")}
   --rate N            submissions a second, on average (default 300)
   --crowd N           also send N a second, and at times 8 N, to four more chains (default: none)
   --crowd peak        also send the benchmark's peak load, to 40 more chains
-  --run-ahead         have executors run proposed blocks, and sign outcomes ahead
+  --signed-ahead      fail unless some outcome was signed ahead
   --shared            run the eight chains on two groups of shared executors
   --archive           have the nodes archive their data within seconds
+  --packs             have storage keep history as packs
   --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
   --genesis FILE      check a network that was made from that topology and runs elsewhere
@@ -37,9 +38,10 @@ const { values: flags } = parseArgs({
     rate: text,
     crowd: text,
     faults: text,
-    "run-ahead": { type: "boolean", default: false },
+    "signed-ahead": { type: "boolean", default: false },
     shared: { type: "boolean", default: false },
     archive: { type: "boolean", default: false },
+    packs: { type: "boolean", default: false },
     host: { ...text, multiple: true },
     topology: text,
     genesis: text,
@@ -88,19 +90,21 @@ async function main(): Promise<boolean> {
     throw new Error("--topology and --genesis need the same --seed, since it makes the accounts");
   }
   const seed = flags.seed ?? randomBytes(6).toString("hex");
-  const runAhead = flags["run-ahead"];
   const crowd = flags.crowd === undefined ? 0 : flags.crowd === "peak" ? ("peak" as const) : count("crowd", 0, 100_000);
   if (flags.help || flags.topology !== undefined) {
     const hosts = flags.topology?.split(",");
     const crowded = hosts && crowd !== 0 ? new Crowd("crowd", seed, crowd, 1).chains(hosts) : "";
-    console.log(hosts ? topology(seed, hosts, 7400, { crowd: crowded, runAhead, shared: flags.shared }) : USAGE);
+    console.log(hosts ? topology(seed, hosts, 7400, { crowd: crowded, shared: flags.shared }) : USAGE);
     return true;
   }
+  const faults = chosenFaults();
   const chosen = {
-    runAhead,
+    signedAhead: flags["signed-ahead"],
+    packs: flags.packs,
+    errands: faults.includes("errands"),
     archive: flags.archive,
     shared: flags.shared,
-    faults: chosenFaults(),
+    faults,
     hosts: chosenHosts(),
     crowd,
     rounds: count("rounds", 3, 20),

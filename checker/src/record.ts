@@ -229,6 +229,24 @@ export interface Belief {
   error?: Failure;
 }
 
+/** An event about an errand, in a chain's history. */
+export interface ErrandEvent {
+  chain: string;
+  name: string;
+  id: string;
+  /** The call that emitted it, and its slot and time. */
+  by: string;
+  slot: number;
+  time: number;
+}
+/** A call that was to place an errand, and what its payee has at the end. */
+export interface Wage {
+  placedBy: string;
+  payee: string;
+  amount: number;
+  balance: number;
+}
+
 export interface Fault {
   name: string;
   action: string;
@@ -283,6 +301,8 @@ export interface Entries {
   status: Status;
   proof: Proof;
   belief: Belief;
+  errand: ErrandEvent;
+  wage: Wage;
   fault: Fault;
   exit: Exit;
   audit: Audit;
@@ -313,7 +333,7 @@ export async function load(path: string): Promise<Recording> {
   // prettier-ignore
   const recording: Recording = {
     setup: [], sent: [], attempt: [], tags: [], lookup: [], fetch: [], read: [], books: [], trial: [],
-    span: [], roots: [], status: [], proof: [], belief: [], fault: [], exit: [], audit: [], end: [],
+    span: [], roots: [], status: [], proof: [], belief: [], errand: [], wage: [], fault: [], exit: [], audit: [], end: [],
   };
   for await (const line of createInterface({ input: createReadStream(path) })) {
     const [kind, entry] = JSON.parse(line) as [keyof Entries, unknown];

@@ -36,6 +36,20 @@ const doctors: Record<keyof typeof checks, ((r: Recording) => unknown)[]> = {
     (r) =>
       Object.assign(outcome(r, "payments", "played"), { cause: "failed", code: "not_authorized", culprit: "payments" }),
   ],
+  errands_end_once: [
+    (r) => r.errand.splice(3, 1),
+    (r) => r.errand.shift(),
+    (r) => (must(r.errand[3]).time = 31_999),
+    (r) => r.errand.push({ ...must(r.errand[3]), id: "wage" }),
+    (r) => r.errand.push({ ...must(r.errand[2]), by: "again" }),
+  ],
+  errands_pay_once: [
+    (r) => r.errand.pop(),
+    (r) => (must(r.errand[4]).slot = 6),
+    (r) => (must(r.wage[0]).balance = 6),
+    (r) => (must(r.wage[0]).balance = 0),
+    (r) => (must(r.wage[1]).balance = 4),
+  ],
   scheduled_calls_run_once: [
     (r) => history(r, "guest").outcomes.push({ ...outcome(r, "guest", "rung"), id: "again" }),
     (r) => (outcome(r, "guest", "planned").cause = "busy"),

@@ -280,7 +280,7 @@ export function soundRecord(): Recording {
     { slot: 300, more: false, ids: ["deposited", "paid"] },
   ];
   const record: Recording = {
-    setup: [{ version: VERSION, seed: "", local: true, asked: ["guest", "run-ahead", ...ALL_FAULTS], ...genesis }],
+    setup: [{ version: VERSION, seed: "", local: true, asked: ["guest", "signed-ahead", ...ALL_FAULTS], ...genesis }],
     sent: Object.entries(drafts).map(([id, draft]) => ({
       ...draft,
       id,
@@ -324,6 +324,17 @@ export function soundRecord(): Recording {
       { call: "watch", lie: "omit", span: { chain: "payments", from: 10, until: 21, ids: ["paid", "overdrawn"] } },
       { call: "resend", id: "unfilled", ending: { id: "unfilled", as: "aborted" } },
       { call: "history", walk: { chain: "payments", account: "ben", oldestFirst: false, limit: 2, pages: bens } },
+    ],
+    errand: [
+      { chain: "payroll", name: "_errand", id: "wage", by: "first", slot: 1, time: 1000 },
+      { chain: "payroll", name: "_errand", id: "unfunded", by: "second", slot: 2, time: 2000 },
+      { chain: "payroll", name: "_errand_done", id: "wage", by: "carried", slot: 5, time: 5000 },
+      { chain: "payroll", name: "_errand_lapsed", id: "unfunded", by: "lapse", slot: 32, time: 32_000 },
+      { chain: "wages", name: "_errand_done", id: "wage", by: "carried", slot: 5, time: 5000 },
+    ],
+    wage: [
+      { placedBy: "first", payee: "ann", amount: 3, balance: 3 },
+      { placedBy: "second", payee: "ben", amount: 4, balance: 0 },
     ],
     proof: [{ of: "paid" }],
     fault: [

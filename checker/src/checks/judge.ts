@@ -3,6 +3,7 @@ import { groupBy } from "../util.js";
 import { accessChecks } from "./access.js";
 import { beliefChecks } from "./beliefs.js";
 import { changeChecks } from "./changes.js";
+import { errandChecks } from "./errands.js";
 import { type Check, Evidence } from "./evidence.js";
 import { faults_took_hold, processChecks } from "./faults.js";
 import { historyChecks } from "./histories.js";
@@ -21,6 +22,7 @@ export const checks = {
   ...orderChecks,
   ...accessChecks,
   ...scheduleChecks,
+  ...errandChecks,
   ...readChecks,
   ...beliefChecks,
   ...changeChecks,
@@ -43,7 +45,9 @@ const NEEDS: Partial<Record<string, string[]>> = {
   lying_chain_fools_no_client: ["guest"],
   untrusted_chain_returns_no_more: ["guest"],
   scheduled_calls_run_once: ["guest"],
-  outcomes_signed_ahead_are_true: ["run-ahead"],
+  outcomes_signed_ahead_are_true: ["signed-ahead"],
+  errands_end_once: ["errands"],
+  errands_pay_once: ["errands"],
   upgrades_need_their_program: ["migration"],
   versions_change_at_their_slot: ["migration"],
   new_storage_group_takes_over: ["growth"],

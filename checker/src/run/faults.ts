@@ -2,6 +2,7 @@
 import { cpSync, existsSync, readdirSync, renameSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { PAYROLL, WAGES } from "../checks/errands.js";
 import { type Fault, now } from "../record.js";
 import { eventually, inParallel, must, Random } from "../util.js";
 import { Changes, during } from "./changes.js";
@@ -22,7 +23,15 @@ export const USUAL_FAULTS = [
   "kill", "pause", "wipe", "old-disk", "blackout", "sequencers", "storage", "dead-chains", "stall", "storm", "members",
   "slow-chain", "quota",
 ] as const;
-export const ALL_FAULTS = [...USUAL_FAULTS, "succession", "growth", "migration", "state-limit", "neighbour"] as const;
+export const ALL_FAULTS = [
+  ...USUAL_FAULTS,
+  "succession",
+  "growth",
+  "migration",
+  "state-limit",
+  "neighbour",
+  "errands",
+] as const;
 export type Kind = (typeof ALL_FAULTS)[number];
 
 type Action = "kill" | "pause" | "wipe" | "old disk";
@@ -129,6 +138,15 @@ export class Faults {
       migration: () => this.#changes.migration(),
       "state-limit": () => this.#changes.stateLimit(),
       neighbour: () => this.#changes.neighbour(),
+      errands: async () => {
+        const strike = (chain: string) => {
+          const [action, nodes] = [random.pick<Action>(["kill", "pause", "wipe"]), network.role(`executor:${chain}`)];
+          const meanwhile = () => sleep(random.between(0, 8000));
+          return this.#outage({ name: "a chain of errands", action, nodes, expect: "nothing", meanwhile });
+        };
+        await this.#close(await strike(WAGES));
+        return strike(PAYROLL);
+      },
     };
     for (const kind of random.some(chosen)) {
       await sleep(random.between(500, 2500));

@@ -6,6 +6,7 @@ import { appendFileSync, closeSync, mkdirSync, openSync, readdirSync, readFileSy
 import { createServer } from "node:net";
 import { basename, join } from "node:path";
 import { fileURLToPath } from "node:url";
+import { PAYROLL } from "../checks/errands.js";
 import type { Exit } from "../record.js";
 import { eventually, must, range } from "../util.js";
 import type { Crowd } from "./crowd.js";
@@ -20,10 +21,12 @@ const [PORTS, LATER_PORTS] = [700, 340];
 export interface Site {
   /** Each host's address, and the command that runs a program there. They share this machine's files and processes. */
   hosts: Map<string, string[]>;
-  runAhead: boolean;
   shared: boolean;
   /** Nodes move their data to an archive within seconds. */
   archive: boolean;
+  packs: boolean;
+  /** It has the chains for errands. */
+  errands: boolean;
 }
 export const THIS_HOST: Site["hosts"] = new Map([[HOST, []]]);
 
@@ -56,7 +59,8 @@ async function freePorts(): Promise<number> {
   }
 }
 
-const isGuest = (seat: string) => seat.startsWith(`executor:${GUEST.name}:`);
+/** The chains that have programs of their own. */
+const PROGRAMS: Partial<Record<string, string>> = { [GUEST.name]: "checker-guest", [PAYROLL]: "payroll" };
 
 export class Node {
   #process: ChildProcess | undefined;
@@ -130,6 +134,11 @@ export class Node {
     return this.#process?.kill(signal) ?? false;
   }
 
+  async metric(name: string): Promise<number> {
+    const text = await (await fetch(`http://${this.#admin}/metrics`)).text();
+    return Number(new RegExp(`^${name} (.*)$`, "m").exec(text)?.[1] ?? 0);
+  }
+
   async answers(path: "healthz" | "readyz", timeoutMs = 1000): Promise<boolean> {
     if (!this.running) return false;
     try {
@@ -172,9 +181,10 @@ export class LocalNetwork {
       crowd: crowd?.chains(hosts),
       admin,
       guest,
-      runAhead: this.site.runAhead,
+      payroll: this.site.errands ? join(this.folder, "payroll.json") : undefined,
       shared: this.site.shared,
     };
+    if (extras.payroll) writeFileSync(extras.payroll, "");
     const plan = topology(seed, hosts, firstPort, extras);
     const trusted = range(plan.split("[[chain]]").length - 2).map((i) => i + 1);
     writeFileSync(guest, JSON.stringify({ version: 1, trusted, balance: 0 }));
@@ -220,7 +230,10 @@ export class LocalNetwork {
 
   #node(seat: string, folder: string, host: string): Node {
     this.#setArchive(seat, folder);
-    const program = join(BIN, isGuest(seat) ? "checker-guest" : "harborline");
+    const settings = join(folder, "node.toml");
+    if (this.site.packs && seat.startsWith("storage"))
+      writeFileSync(settings, `packs = true\n${readFileSync(settings, "utf8")}`);
+    const program = join(BIN, PROGRAMS[must(seat.split(":")[1])] ?? "harborline");
     return new Node([seat], folder, host, [...must(this.site.hosts.get(host)), program], this.onExit);
   }
 

@@ -1,6 +1,7 @@
 // The network that the load and the model are made for.
 import { createPrivateKey, type KeyObject, sign } from "node:crypto";
 import { Key } from "@harborline/client";
+import { PAYROLL, WAGES } from "../checks/errands.js";
 import type { App, Setup } from "../record.js";
 import { must, range, sha256 } from "../util.js";
 
@@ -46,19 +47,23 @@ export const keysOf = (seed: string): Key[] => range(70).map((i) => quickKey(sha
 
 export const sponsorOf = (seed: string): Key => quickKey(sha256(`${seed}/sponsor`));
 
+/** They have the money on the chain on which errands pay. */
+export const bankersOf = (seed: string): Key[] => range(8).map((i) => quickKey(sha256(`${seed}/banker/${i}`)));
+
 export interface Extras {
   /** The crowd's part of the topology. */
   crowd?: string;
   admin?: string;
   /** The file with the guest's genesis data. */
   guest?: string;
-  runAhead?: boolean;
+  /** An empty file, if there are to be the chains for errands. */
+  payroll?: string | undefined;
   shared?: boolean;
 }
 
 /** Deals each role's nodes out over the hosts. The crowd's chains must be the first. */
 export function topology(seed: string, hosts: string[], firstPort: number, extras: Extras): string {
-  const { crowd = "", admin, guest, runAhead, shared } = extras;
+  const { crowd = "", admin, guest, payroll, shared } = extras;
   let next = 0;
   const nodes = (count: number) => JSON.stringify(range(count).map(() => must(hosts[next++ % hosts.length])));
   const accounts = JSON.stringify(keysOf(seed).map((key) => key.account));
@@ -66,12 +71,19 @@ export function topology(seed: string, hosts: string[], firstPort: number, extra
     `name = "checked"`,
     `first_port = ${firstPort}`,
     ...(admin ? [`admins = ["${admin}"]`] : []),
-    ...(runAhead ? [`run_ahead = "always"`] : []),
     ...(admin && hosts.length > 1 ? ["remote_metrics = true"] : []),
     `gateways = ${nodes(3)}`,
     `sequencers = ${nodes(7)}`,
     `storage = ${nodes(12)}`,
     crowd,
+    ...(payroll
+      ? [
+          `\n[[chain]]\nname = "${PAYROLL}"\napp = "payroll"\napp_version = 1\ngenesis = ${JSON.stringify(payroll)}`,
+          `executors = ${nodes(3)}`,
+          `\n[[chain]]\nname = "${WAGES}"\napp = "payments"\nbalance = ${BALANCE}\nexecutors = ${nodes(3)}`,
+          `accounts = ${JSON.stringify(bankersOf(seed).map((key) => key.account))}`,
+        ]
+      : []),
     ...(shared ? GROUPS.map((name) => `\n[[shared]]\nname = "${name}"\nexecutors = ${nodes(3)}`) : []),
     ...CHAINS.flatMap((chain) => [
       "\n[[chain]]",

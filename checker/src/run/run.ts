@@ -7,6 +7,7 @@ import { eventually, groupBy, inParallel, must, range } from "../util.js";
 import { Liar, type StolenKeys } from "../liar/liar.js";
 import { askHistory, askOldEnding, sendInOrder, visitLiar } from "./believers.js";
 import { Crowd } from "./crowd.js";
+import { Errands } from "./errands.js";
 import { Faults, type Kind } from "./faults.js";
 import { type RawProgress, stageOf } from "./gateway.js";
 import { harborline, LocalNetwork, type Site } from "./nodes.js";
@@ -20,6 +21,8 @@ export interface Options extends Site {
   folder: string;
   rate: number;
   rounds: number;
+  /** The run needs an outcome that was signed ahead. */
+  signedAhead: boolean;
   faults: readonly Kind[];
   /** The submissions a second of other people's load, or 0. */
   crowd: number | "peak";
@@ -61,6 +64,7 @@ export async function run(options: Options, recorder: Recorder): Promise<void> {
       async (session, users) => {
         const faults = new Faults(session, network, users);
         for (let round = 0; round < options.rounds && (await faults.round(options.faults)); round++);
+        if (options.packs) await requirePacks(network);
       },
     );
     await eventually(60, () => !network.retired.some((node) => node.running));
@@ -80,7 +84,7 @@ async function exercise(
   stolenKeys: StolenKeys,
   faults: (session: Session, users: Users) => Promise<unknown>,
 ): Promise<void> {
-  const { seed, rate, genesis: outside, runAhead } = options;
+  const { seed, rate, genesis: outside, signedAhead } = options;
   const session = new Session(seed, genesis, recorder);
   const { chains, accounts } = session;
   const keys = keysOf(seed);
@@ -96,7 +100,7 @@ async function exercise(
     reportAge,
     patience,
     local,
-    asked: [...(local ? ["guest", ...options.faults] : []), ...(runAhead ? ["run-ahead"] : [])],
+    asked: [...(local ? ["guest", ...options.faults] : []), ...(signedAhead ? ["signed-ahead"] : [])],
   });
   await requireUnused(session, must(accounts[1]));
 
@@ -130,6 +134,7 @@ async function exercise(
     ...chains.map(({ name }) => repeat(2000, () => askRoots(session, name, Math.max(0, session.slot - 250)))),
     ...chains.map(({ name }) => watch(session, "live", name, done)),
   ];
+  const errands = local && options.errands ? new Errands(session).run(() => users.running) : undefined;
   console.error("the load has begun");
   await sleep(2000);
   await faults(session, users);
@@ -145,7 +150,7 @@ async function exercise(
   await Promise.race([probes, sleep(PATIENCE_SECONDS * 1000)]);
   users.giveUp();
   await eventually(PATIENCE_SECONDS, () => users.tasks === 0);
-  await askAgain(session, users);
+  await Promise.all([askAgain(session, users), errands]);
   await askStatus(session);
   // Beyond any slot that a read may have seen.
   [lastSlot, giveUpAt] = [session.slot + 2, now() + PATIENCE_SECONDS * 1000];
@@ -156,6 +161,13 @@ async function exercise(
   const { exit, output, errors } = await harborline(["audit", "--json", "--genesis", genesis]);
   const { batches = 0 } = JSON.parse(output || "{}") as { batches?: number };
   recorder.add("audit", { exit, batches, output: output + errors });
+}
+
+/** What is asked for again must have to come from a pack. */
+async function requirePacks(network: LocalNetwork): Promise<void> {
+  const slotOf = () => must(network.role("storage")[0]).metric("harborline_packs_slot");
+  if (!(await eventually(PATIENCE_SECONDS, async () => (await slotOf()) > 0))) throw new Error("no pack was made");
+  console.error(`history is packed up to slot ${await slotOf()}`);
 }
 
 /** The model starts from the genesis, so the network must be this seed's, and must not have been loaded before. */
