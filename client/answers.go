@@ -43,7 +43,7 @@ type LegOutcome struct {
 	Slot    Slot
 	Time    time.Time // the chain's, after Slot; zero in the slots of release 0.1.0
 	Index   uint32    // its position in the chain's serial history within Slot
-	Root    Hash      // the chain's state root after Slot; zero if the outcome was signed ahead, as across regions
+	Root    Hash      // the chain's state root after Slot; zero if signed ahead, as under a light load. A read at Slot always has it
 	Place   Place
 	Reason  Reason
 	Culprit string // whom this chain blames for an abort

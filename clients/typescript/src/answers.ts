@@ -57,9 +57,10 @@ export interface PastOutcome extends ChainOutcome {
 export interface Outcome extends Ending {
   /**
    * Each chain's own word, in order, with its state root after the slot. That is all zeros if the outcome was signed
-   * ahead, as across regions. An abort lacks the chains that never got the bundle, or for which the log spoke. If they
-   * disagree, the outcome's reason is the log's, or that of a chain that blames itself. Failing both, its cause is
-   * disputed, with no culprit. The signer and method are those of the leg that was sent, so a lookup has none.
+   * ahead, as under a light load, but a read at that slot always has it. An abort lacks the chains that never got the
+   * bundle, or for which the log spoke. If they disagree, the outcome's reason is the log's, or that of a chain that
+   * blames itself. Failing both, its cause is disputed, with no culprit. The signer and method are those of the leg
+   * that was sent, so a lookup has none.
    * So is the count of further calls, if there are any. The result is then a list.
    *
    * A commit has a leg for each chain. If that is fromLog, the chain gave no word and the log proves that it committed.
