@@ -108,12 +108,13 @@ export function asSent(outcome: Outcome, signer: Key, method: string): Outcome {
  */
 export async function rooted(client: Client, outcome: Outcome): Promise<Outcome> {
   const legs = outcome.legs.map(async (leg) => {
-    for (let tries = 0; tries < 300; tries++, await sleep(100)) {
-      // The executors may have yet to run the final slot.
+    for (let tries = 0; tries < 300; tries++) {
       const [known] = (await client.roots(leg.chain, leg.slot, 1)).flatMap((executor) => executor?.roots ?? []);
-      if (!known) continue;
-      assert.deepEqual(known, { slot: leg.slot, root: leg.root === zeroHash ? known.root : leg.root });
-      return { ...leg, root: known.root };
+      if (known) {
+        assert.deepEqual(known, { slot: leg.slot, root: leg.root === zeroHash ? known.root : leg.root });
+        return { ...leg, root: known.root };
+      }
+      await sleep(100); // the executors have yet to run the final slot
     }
     return assert.fail(`${leg.chain} has no root for slot ${leg.slot}`);
   });
