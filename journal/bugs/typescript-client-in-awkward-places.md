@@ -16,6 +16,8 @@ With a round trip of 2.5 s over TLS, a payment, a page of history and a watch al
 Idleness now goes by the wall's clock. That alone would leave short freezes, open watches and a change of network. The missing fact there is whether the gateway is frozen or the way is dead,
 and a new connection that opens while the old one owes a pong tells them apart.
 
+That was wrong for Bun 1.3.11, which passes over the connection that it is given. A call named no host, so it went to port 80 of the program's own machine. It now names its protocol, host and port too.
+
 **What lost.** A longer limit for each address makes every connection wait that long where IPv6 is dead, and still fails on a slower line. A dispatcher for `fetch` would add a large package,
 which Bun and Deno ignore, and streams would need a second way to the proxy. Racing at every silence would break a browser's stream during each long reply, since a browser sees no part of a message.
 These were reasoned, and not built.

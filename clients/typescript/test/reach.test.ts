@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import dns from "node:dns/promises";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import http, { createServer } from "node:http";
 import { syncBuiltinESMExports } from "node:module";
 import net, { type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
@@ -193,6 +193,16 @@ test("calls and streams go through the environment's proxy, with its credentials
   assert.equal(await (await platform.fetch("http://gateway.test", {})).text(), "gateway.test");
   await openStream("http://gateway.test");
   assert.deepEqual(asked, ["gateway.test:80", "gateway.test:80"]);
+});
+
+test("a call names its place to a runtime that makes its own connections", async (t) => {
+  const request = t.mock.method(http, "request", () => assert.fail("not sent"));
+  syncBuiltinESMExports();
+  await assert.rejects(platform.fetch("https://gateway.test:8443/call", {}), /not sent/);
+  request.mock.restore();
+  syncBuiltinESMExports();
+  const { protocol, hostname, port } = request.mock.calls[0]?.arguments[0] as unknown as http.RequestOptions;
+  assert.deepEqual([protocol, hostname, port], ["https:", "gateway.test", 8443]);
 });
 
 test("NO_PROXY and this machine's own addresses bypass the proxy", () => {

@@ -7,6 +7,7 @@ import { type Duplex, pipeline, type Readable } from "node:stream";
 import { createGunzip } from "node:zlib";
 
 import { dial, type Dialling } from "./dial.js";
+import { hostOf, portOf } from "./proxy.js";
 
 /** How long an unused connection is kept. */
 const keptMs = 4_000;
@@ -15,6 +16,11 @@ type Target = ClientRequestArgs & { url: URL; dialling: Dialling };
 
 class Pool extends Agent {
   readonly #freedAt = new WeakMap<Duplex, number>();
+
+  constructor(protocol: string) {
+    super({ keepAlive: true, timeout: keptMs });
+    Object.assign(this, { protocol }); // node:http refuses a call whose protocol is not its agent's
+  }
 
   override getName({ url }: Target): string {
     return url.origin;
@@ -47,15 +53,18 @@ export function connectBy(line: Promise<Socket>, done?: (error: Error | null, so
   );
 }
 
-const pool = new Pool({ keepAlive: true, timeout: keptMs });
+const pools = new Map(["http:", "https:"].map((protocol) => [protocol, new Pool(protocol)]));
 
 /** Is as much of fetch as Connect needs. */
 export async function call(input: string, init: RequestInit): Promise<Response> {
   const [url, signal] = [new URL(input), init.signal ?? undefined];
-  if (!/^https?:$/.test(url.protocol)) throw new Error(`${url.protocol} is neither http nor https`);
+  const pool = pools.get(url.protocol);
+  if (!pool) throw new Error(`${url.protocol} is neither http nor https`);
   const headers = { ...Object.fromEntries(new Headers(init.headers)), host: url.host, "accept-encoding": "gzip" };
   const path = url.pathname + url.search;
-  const target: Target = { url, dialling: { signal }, agent: pool, method: init.method, path, headers, signal };
+  // A runtime that makes its own connections, as Bun 1.3 does, goes by this place.
+  const place = { protocol: url.protocol, hostname: hostOf(url), port: portOf(url), path };
+  const target: Target = { ...place, url, dialling: { signal }, agent: pool, method: init.method, headers, signal };
   pool.dropOld(url);
   const asked = request(target).end(init.body);
   asked.on("error", () => undefined); // a later one ends the reply too
