@@ -76,6 +76,7 @@ func viewSurvey(s *recovery.Survey, plan *recovery.Plan) *surveyView {
 		v.checkSeats(plan)
 		v.checkPast(plan)
 		v.checkLoss(plan)
+		v.checkPorts(plan)
 		v.checkBatches(plan)
 	}
 	return v
@@ -138,6 +139,19 @@ func (v *surveyView) checkLoss(plan *recovery.Plan) {
 	}
 	if len(v.silent(sequencers.Nodes)) > sequencers.Absent {
 		v.warn("Make sure that the sequencers that do not answer have stopped, and are not just cut off from this machine.")
+	}
+}
+
+// portApp is the port's application, whose own package only the module of EVM chains has.
+const portApp = "port"
+
+// checkPorts warns of what no recovery can take back.
+func (v *surveyView) checkPorts(plan *recovery.Plan) {
+	for chain := wire.ChainID(1); !plan.Era.Lossless && v.survey.Network.HasChain(chain); chain++ {
+		if c := v.survey.Network.Chain(chain); c.App == portApp {
+			v.warn("Ethereum may have accepted withdrawals from %s in the lost slots, whose money then exists twice. "+
+				`Its wardens stop if so. Run "harborline-port reconcile" after the recovery.`, c.Name)
+		}
 	}
 }
 

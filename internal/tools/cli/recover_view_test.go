@@ -31,6 +31,18 @@ func TestAnUndecidedPlanListsEachEndAndSuggestsNone(t *testing.T) {
 	require.NotContains(t, nextFlags(plan), "--lose-after")
 }
 
+func TestAPlanThatLosesSlotsWarnsOfAPort(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1, Chains: 2, Executors: 1}, sim.WithAdmin,
+		func(g *wire.Genesis) { g.Chains[1].App = portApp })
+	end := &recovery.End{LogEnd: &wire.LogEnd{Final: sim.Final(n, wire.BlockHeader{Slot: 9, View: 9, Registry: n.Registry()})}, Network: n}
+	for lossless, want := range map[bool]int{false: 1, true: 0} {
+		plan := &recovery.Plan{Recovery: &wire.Recovery{Era: wire.Era{Kept: *end.LogEnd, Lossless: lossless}}, Kept: n}
+		warnings := strings.Join(viewSurvey(&recovery.Survey{Network: n, End: end}, plan).Warnings, "\n")
+		require.Equal(t, want, strings.Count(warnings, "harborline-port reconcile"))
+		require.Equal(t, want, strings.Count(warnings, "withdrawals from "+n.Chain(2).Name))
+	}
+}
+
 func TestAPlanThatKeepsNoGatewaysURLSaysThatClientsNeedAFile(t *testing.T) {
 	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 1}, sim.WithAdmin,
 		func(g *wire.Genesis) { g.Gateways[0].URL = "https://old.example" })
