@@ -34,5 +34,5 @@ A final header proves the order of slots, and has no state root. So a light clie
 On real processes with Anvil: a reorganization, two wardens on a node that shows false deposits, killed wardens and executors, a halt after which the leaves alone pay everybody and leave 0, stolen keys with and without the guardian, a `restate` with new wardens and a lower cap through the timelock, a recovery from a backup that loses a paid withdrawal, and a viem wallet
 that trades on an exchange. Forge fuzzes that no leaf is paid twice and that the cap holds over any time.
 
-Nothing has run on go-ethereum's development node, on a public network, or
-with a full pool of transactions, so the raising of fees is untested. A recovery's plan does not yet warn that a port exists.
+The wallet's whole way also passed once on the development node of go-ethereum 1.17.10, in 135 s (`GETH` of `evm/tools/run`). CI leaves that out, since building the node takes six minutes of processor time.
+Nothing has run on a public network, or with a full pool of transactions, so the raising of fees is untested.

@@ -7,7 +7,7 @@ import { promisify } from "node:util";
 import { createWalletClient, erc20Abi, http } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { readContract } from "viem/actions";
-import { foundry } from "viem/chains";
+import { foundry, localhost } from "viem/chains";
 import {
   accountOf,
   depositToPort,
@@ -28,13 +28,14 @@ export default function addTests() {
     assert.match(stdout, / 7 tests passed, 0 failed/);
   });
 
-  test("a wallet deposits from anvil, trades on an exchange, and withdraws its gain", async (t) => {
+  test("a wallet deposits from Ethereum, trades on an exchange, and withdraws its gain", async (t) => {
     const rpc = "http://127.0.0.1:8590";
-    const anvil = spawn("anvil", ["--port", "8590", "--block-time", "0.25", "--slots-in-an-epoch", "1", "--silent"], {
-      stdio: "ignore",
-    });
-    process.on("exit", () => anvil.kill()); // the port outlasts this test
-    anvil.unref();
+    const [program, flags] = process.env.GETH
+      ? [process.env.GETH, "--dev --dev.period 1 --ipcdisable --http --http.port 8590"]
+      : ["anvil", "--port 8590 --block-time 0.25 --slots-in-an-epoch 1 --silent"];
+    const node = spawn(program, flags.split(" "), { stdio: "ignore" });
+    process.on("exit", () => node.kill()); // the port outlasts this test
+    node.unref();
     await until(t, () => fetch(rpc).then(Boolean, () => false));
     // A build that blocked this thread would time out the requests of the tests beside this one.
     await promisify(execFile)("go", ["build", "-o", network.folder, "./cmd/harborline-port"], { cwd: evmModule });
@@ -42,7 +43,8 @@ export default function addTests() {
     const home = Number(asset.split("@")[1]);
     const [trader, maker] = accounts.map(({ key }) => {
       const account = privateKeyToAccount(key);
-      const ethereum = createWalletClient({ account, chain: foundry, transport: http(rpc), pollingInterval: 100 });
+      const local = process.env.GETH ? localhost : foundry;
+      const ethereum = createWalletClient({ account, chain: local, transport: http(rpc), pollingInterval: 100 });
       return {
         account,
         ethereum,
