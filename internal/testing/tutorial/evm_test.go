@@ -15,3 +15,10 @@ func TestTheEVMTutorialWorksAsWritten(t *testing.T) {
 	r.run(`export npm_config_audit=false npm_config_prefer_offline=true`)
 	r.follow(strings.NewReplacer(":8545", fmt.Sprint(":", port), ":8546", fmt.Sprint(":", port+1)).Replace(page), "")
 }
+
+func TestTheTutorialOfMoneyFromAnEVMNodeWorksAsWritten(t *testing.T) {
+	t.Parallel()
+	page, r := readPage(t, "start/money-tutorial.md", "anvil", "cast", "git"), newReader(t)
+	r.run(publishRepository)
+	r.follow(strings.ReplaceAll(page, "8545", fmt.Sprint(localnettest.Ports(t))), "")
+}
