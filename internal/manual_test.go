@@ -46,7 +46,7 @@ func TestTheManualsLinksLeadSomewhereAndTheReadmeListsEveryPage(t *testing.T) {
 	for _, page := range pages {
 		assert.True(t, strings.Contains(readme, "("+strings.TrimPrefix(page, "../")+")"), "the README does not list %s", page)
 	}
-	for _, page := range append(pages, "../README.md", "../CHANGELOG.md") {
+	for _, page := range append(pages, "../README.md", "../CHANGELOG.md", "testing/bench/README.md", "testing/simulate/README.md") {
 		for _, link := range localLink.FindAllStringSubmatch(codeSpan.ReplaceAllString(prose(t, page), ""), -1) {
 			target := page
 			if link[1] != "" {

@@ -49,4 +49,4 @@ is what protects a stolen key file, so it stays. Programs that sign often should
 **A pool from the docs alone.** A second constant-product pool, written from the manual without sight of any source, took
 4,500 of 4,500 three-leg bundles at 450 a second on one key (p50 51 ms, p99 69 ms; one run, one signer). The awkward part
 was that a payout's amount must be signed in advance, which `docs/build/chains.md` now explains. Still awkward: the faucet's
-refusal does not say that its own million has run out, and `docs/build/client.md` has no example with messages or keys.
+refusal does not say that its own million has run out, and `docs/build/clients.md` has no example with messages or keys.

@@ -9,7 +9,7 @@ struct Errand {
     uint32 within; // it lapses once block.timestamp has grown by so much, which is at most 600
 }
 
-/// One on a Go chain has only steps. One on an EVM chain has the other fields, as in docs/build/evm-bundles.md.
+/// One on a Go chain has only steps. One on an EVM chain has the other fields, as in docs/build/evm.md.
 struct Leg { uint32 chain; Step[] steps; bool deposit; Call[] calls; bool lateDeposit; Call[] then; }
 
 /// A call on a Go chain, whose args are JSON.

@@ -1,4 +1,4 @@
-// Serves the shop on this machine. See docs/build/shop.md.
+// Serves the shop on this machine. See docs/build/clients.md.
 
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";

@@ -28,7 +28,7 @@ interface AnyLeg {
   memo?: Hex | Uint8Array;
 }
 
-/** A leg on an EVM chain. docs/build/evm-bundles.md describes its fields. */
+/** A leg on an EVM chain. docs/build/evm.md describes its fields. */
 export interface EvmLeg extends AnyLeg {
   deposit?: boolean;
   calls?: Call[];

@@ -1,6 +1,7 @@
 package tutorial
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -64,4 +65,9 @@ func TestTheExamplesWorkAsWritten(t *testing.T) {
 	r.start("harborline up")
 	r.follow(pool, "")
 	r.follow(lend, "")
+
+	// The README shows one run's real output.
+	firstScreen, _, _ := strings.Cut(readPage(t, "../README.md"), "\n## ")
+	firstScreen = regexp.MustCompile(`\d+, after \d+ ms|[0-9a-f]{64}`).ReplaceAllString(firstScreen, "…")
+	r.follow(strings.ReplaceAll(firstScreen, "go run ./cmd/harborline", "harborline"), "")
 }

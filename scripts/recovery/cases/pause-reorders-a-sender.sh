@@ -1,5 +1,5 @@
 # One goroutine sets a price 600 times, under 200 times a second. All settings are the defaults, and no node lies. In each of three rounds,
-# the gateways are frozen for 3 s. Right: the calls that commit do so in the order of sending, as docs/build/client.md promises.
+# the gateways are frozen for 3 s. Right: the calls that commit do so in the order of sending, as docs/build/clients.md promises.
 # WHO=gateway-1, sequencer, storage or executor freezes those nodes instead, and PAUSE is the seconds. CONTROL=1 freezes nothing.
 make_net 4 4 "[[chain]]
 name = \"cards\"

@@ -1,4 +1,4 @@
-// Follows docs/build/shop.md in Chromium. Each device is a browser context with a virtual authenticator of its own.
+// Follows docs/build/clients.md in Chromium. Each device is a browser context with a virtual authenticator of its own.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";

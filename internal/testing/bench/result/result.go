@@ -1,4 +1,4 @@
-// Package result turns the record of a run into its figures. docs/internals/benchmark.md defines each of them.
+// Package result turns the record of a run into its figures. The benchmark's README.md defines each of them.
 package result
 
 import (
