@@ -166,6 +166,39 @@ func TestAPrimaryCallsTheStandbyForAMissingReport(t *testing.T) {
 	require.Less(t, w.Now().Sub(began), 90*time.Millisecond, "30 ms are usual")
 }
 
+// Shares count together only on one basis. Otherwise the chain's bundles would wait for the primary's resend.
+func TestAStandbyMatchesTheShareThatWaitsForIt(t *testing.T) {
+	t.Parallel()
+	w, mute, primary, standby := restingWorld(t, 5, 2)
+	first := map[*sim.Node]*wire.ReportShare{}
+	bundle, called := w.sign("pay", payment{0, 1, 0}, 1, 2), false
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.TakeOver:
+			if !called {
+				return nil
+			}
+		case *wire.ReportShare:
+			if first[from] == nil {
+				first[from] = m
+			}
+			if from == mute {
+				return nil
+			}
+		}
+		return m
+	}
+	w.submit(0, bundle)
+	w.load(200*time.Millisecond, 1) // in which the standby runs that slot at rest
+	require.Nil(t, first[standby])
+	called = true
+	w.gateway(0).Send(&wire.TakeOver{}, w.Network.Executors(1).Nodes...)
+	w.Run(5 * time.Millisecond)
+	require.False(t, first[primary].Basis.Final())
+	require.Equal(t, first[primary].Report.Slot, first[standby].Report.Slot)
+	require.Equal(t, first[primary].Basis, first[standby].Basis)
+}
+
 func TestNoStandbyRestsAcrossRegions(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6, 1)
