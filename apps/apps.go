@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
@@ -14,13 +15,20 @@ import (
 	"harborline.example/harborline/apps/points"
 )
 
-var all = []*app.Application{exchange.New(), payments.New(), cards.New(), points.New()}
+// Each is built when it is first asked for. All of them would take half of the time in which a node's process starts.
+var all = []struct {
+	name  string
+	built func() *app.Application
+}{
+	{exchange.Name, sync.OnceValue(exchange.New)}, {payments.Name, sync.OnceValue(payments.New)},
+	{cards.Name, sync.OnceValue(cards.New)}, {points.Name, sync.OnceValue(points.New)},
+}
 
 // Names lists the applications.
 func Names() []string {
 	names := make([]string, len(all))
 	for i, a := range all {
-		names[i] = a.Name()
+		names[i] = a.name
 	}
 	return names
 }
@@ -28,8 +36,8 @@ func Names() []string {
 // Named finds an application.
 func Named(name string) (*app.Application, error) {
 	for _, a := range all {
-		if a.Name() == name {
-			return a, nil
+		if a.name == name {
+			return a.built(), nil
 		}
 	}
 	return nil, fmt.Errorf("there is no application %q: choose from %s", name, strings.Join(Names(), ", "))
