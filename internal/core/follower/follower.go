@@ -72,6 +72,7 @@ type Follower struct {
 	hints
 	continuity
 	verified verified
+	gathered gathered
 	cfg      node.Config
 	opts     Options
 	pairs    *sig.Pairs
@@ -203,6 +204,13 @@ func (f *Follower) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 	if from.Role != wire.RoleSequencer || p.Topic != f.opts.Topic {
 		return
 	}
+	if !f.gathers(from, p) {
+		f.takeGathered()
+		f.take(from, p)
+	}
+}
+
+func (f *Follower) take(from wire.NodeID, p *wire.ProvenSlice) {
 	switch {
 	case f.stopsAt(p):
 	case p.Header.Slot <= f.head:

@@ -43,7 +43,7 @@ func (f *Follower) provesItself(p *wire.ProvenSlice) bool {
 	linked = linked && err == nil // a finalization that held for an ancestor may reach into a lost log, or past its signers' epoch
 	// The votes must be the same too, since they may be passed on.
 	known := linked && ballot == f.verified.ballot && slices.Equal(p.Finality.Votes, f.verified.votes)
-	if (known || (linked && !f.opts.Signed && f.vouched(p, sequencers, ballot))) && p.InHeader() {
+	if (known || (linked && !f.opts.Signed && (f.gathered.final[ballot.Block] || f.vouched(p, sequencers, ballot)))) && p.InHeader() {
 		f.verified = verified{ballot, p.Finality.Votes}
 		return true
 	} else if p.Verify(f.cfg.Network) != nil {
