@@ -9,6 +9,9 @@ import (
 const (
 	// Repair fetches between these bytes of sections a second. The least makes up 15 s of the peak load in 18 s.
 	leastRepairRate, mostRepairRate = 40 << 20, 128 << 20
+	// The least is leastMissedRate for a batch that a quorum has certified without this node, which is no less safe than a new one.
+	// The nodes of a zone return together, beside executors that have more need of the room.
+	leastMissedRate = 8 << 20
 	// Under load it goes from the least to the most in repairRamp.
 	repairRamp = 4 * time.Second
 	// leastSectionBytes is what a smaller section counts for, since much of the cost is for each one.
@@ -18,35 +21,39 @@ const (
 )
 
 // repairPace gives repair the room that the network's load leaves. Repair speeds up while the machines have time to spare,
-// and falls back to its least rate when the sequencers lengthen the beat.
+// and falls back to its least rate when its own is crowded, or the sequencers lengthen the beat.
 type repairPace struct {
 	stored time.Time // when a gateway last sent a batch
-	slowed time.Time // when the beat was last long, or nothing was being repaired
+	slowed time.Time // when there was last no room, or nothing was being repaired
 
 	paidUntil time.Time
 }
 
-// observe takes each delivered overview.
-func (p *repairPace) observe(stretched, repairing bool, now time.Time) {
-	if !repairing || stretched {
+// observe comes with each delivered overview, and each repair.
+func (p *repairPace) observe(crowded, repairing bool, now time.Time) {
+	if !repairing || crowded {
 		p.slowed = now
 	}
 }
 
 // rate is in bytes a second.
-func (p *repairPace) rate(now time.Time) float64 {
+func (p *repairPace) rate(least float64, now time.Time) float64 {
 	if now.Sub(p.stored).Abs() > loadMemory {
 		return mostRepairRate
 	}
 	ramped := min(now.Sub(p.slowed).Abs().Seconds()/repairRamp.Seconds(), 1)
-	return leastRepairRate + ramped*(mostRepairRate-leastRepairRate)
+	return least + ramped*(mostRepairRate-least)
 }
 
-// charge pays for a batch's repair.
-func (p *repairPace) charge(h *wire.BatchHeader, now time.Time) {
+// charge pays for a batch's repair. needed says that the node is not ready without it.
+func (p *repairPace) charge(h *wire.BatchHeader, needed bool, now time.Time) {
+	least := float64(leastMissedRate)
+	if needed {
+		least = leastRepairRate
+	}
 	bytes := max(h.Length(), uint64(len(h.Sections))*leastSectionBytes)
 	if p.paidUntil.Before(now) {
 		p.paidUntil = now
 	}
-	p.paidUntil = p.paidUntil.Add(time.Duration(float64(bytes) / p.rate(now) * float64(time.Second)))
+	p.paidUntil = p.paidUntil.Add(time.Duration(float64(bytes) / p.rate(least, now) * float64(time.Second)))
 }

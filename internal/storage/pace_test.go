@@ -22,7 +22,7 @@ func TestRepairTakesTheRoomThatSlotsLeave(t *testing.T) {
 			}
 			pace.observe(loaded && gap > interval, repairing, now)
 		}
-		return pace.rate(now) / (1 << 20)
+		return pace.rate(leastRepairRate, now) / (1 << 20)
 	}
 	require.EqualValues(t, 40, run(time.Minute, interval, false), "it starts slowly")
 	require.InDelta(t, 84, run(2*time.Second, interval, true), 1)
@@ -76,4 +76,24 @@ func TestRepairReadsEachRecordOfAPeerOnce(t *testing.T) {
 	require.NoError(t, r.nodes[0].Start())
 	r.awaitRebuilt(time.Second, 0)
 	require.Equal(t, batches*int(network.CodingFor(0).Needed), reads)
+}
+
+func TestACrowdedNodeMakesUpSlowlyForWhatItHasOnlyMissed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(3 * time.Second)
+	const batches, size = 24, 1 << 20
+	r.nodes[0].Crowded = true
+	for range batches {
+		r.send(r.seal(size), span(1, 12)...)
+	}
+	repaired := func() int { return r.metric(0, "repaired_batches_total") }
+	for repaired() == 0 {
+		r.load(slotEvery)
+	}
+	r.load(time.Second)
+	require.InEpsilon(t, leastMissedRate/size, repaired(), 0.25)
 }

@@ -153,7 +153,8 @@ func (n *Node) roomToCopy() bool {
 
 func (n *Node) fetch(job *repair) {
 	n.repairs.bytes += job.header.Length()
-	n.repairs.pace.charge(job.header, n.cfg.Now())
+	n.repairs.pace.observe(n.cfg.Crowded(), true, n.cfg.Now())
+	n.repairs.pace.charge(job.header, n.needs(job.debt), n.cfg.Now())
 	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
 	batch := retrieval.Batch{Slot: job.slot, Root: job.root, Coding: job.header.Coding}
 	for i, ref := range job.header.Sections {
