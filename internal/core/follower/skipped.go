@@ -23,7 +23,7 @@ func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 	size, s := wire.View(f.cfg.Network.Sequencers().Size()), &f.shunned
 	leader, turn := int(view%size), before+1+(wire.View(f.source)+size-(before+1)%size)%size
 	switch {
-	case f.Wide(): // sequencers then do not lead in turn
+	case f.Wide() && !f.Skips(f.Source()): // sequencers then do not lead in turn, and one skips itself only to leave
 		return false
 	case f.Skips(f.Source()) || (f.inRow && turn < view): // it says itself if blocks pass over it
 		again := f.Skips(f.Source()) || s.missed+size == turn

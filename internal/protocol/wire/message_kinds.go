@@ -64,7 +64,7 @@ var constructors, kindOf = index(
 	// Executors and gateways, about passes.
 	conversation{230, 234, kinds{230: of[SpentPasses]}},
 	// Sequencers and the other roles, about trains.
-	conversation{190, 194, kinds{190: of[Ran], 191: of[Unproven], 192: of[Pace], 193: of[Omitted]}},
+	conversation{190, 194, kinds{190: of[Ran], 191: of[Unproven], 192: of[Pace], 193: of[Omitted], 194: of[Leaving]}},
 	// Storage nodes and sequencers, about packs.
 	conversation{195, 209, kinds{
 		195: of[PackCertificate], 196: of[AskPacked], 197: of[Packed], 198: of[PackOffers], 199: of[AskChunk], 200: of[FoundChunk],

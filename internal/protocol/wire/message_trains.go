@@ -40,6 +40,12 @@ type Hinter struct {
 // Omitted passes on to a leader the certificate of a batch that has waited long. Its signatures show that it is true.
 type Omitted struct{ Certificate }
 
+// Leaving tells the other sequencers that the sender is about to stop, so that no block gives it the lead.
+type Leaving struct{}
+
+// Code implements codec.Value.
+func (*Leaving) Code(*codec.Coder) {}
+
 // Pace tells a follower of a change in how trains run. Until it comes, the zero value holds.
 type Pace struct {
 	BeatMicros uint32    // the time between trains, or zero for the SlotInterval

@@ -156,6 +156,8 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		if m.Chain == 0 || e.Final().Registry().HasChain(m.Chain) {
 			e.pace.doubts.miss(m.Hinter, e.cfg.Now())
 		}
+	case *wire.Leaving:
+		e.pace.leaders.members[from.Index].leaving = e.cfg.Now()
 	case *wire.AskViews:
 		e.onAskViews(from, m)
 	case *wire.Views:

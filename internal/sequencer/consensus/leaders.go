@@ -44,6 +44,7 @@ type standing struct {
 	heardAt time.Time
 	spokeAt time.Time // its last vote, in any view
 	joining time.Time // when it last said that it has just started, and so has dialled its links itself
+	leaving time.Time // when it said that it is about to stop
 	wasLate bool
 	penalty time.Duration
 	until   time.Time
@@ -133,7 +134,7 @@ func (l *leaders) silent(member uint8, view wire.View, now time.Time) bool {
 func (l *leaders) skips(member uint8, view wire.View, now time.Time) bool {
 	blame := func(i uint8) time.Duration {
 		switch m := &l.members[i]; {
-		case l.silent(i, view, now):
+		case l.silent(i, view, now), m.leaves(now):
 			return maxPenalty + 1
 		case now.Before(m.until):
 			return m.penalty

@@ -140,8 +140,10 @@ func (p *pacemaker) noteTurn(c, parent *candidate) {
 	}
 }
 
-// PassedOver reports whether the others have given this node's last two turns away, as too slow to lead.
-func (e *Engine) PassedOver() bool { return e.pace.tenure.passedOver >= 2 }
+// PassedOver reports whether this node is leaving, or the others have given its last two turns away, as too slow to lead.
+func (e *Engine) PassedOver() bool {
+	return e.pace.tenure.passedOver >= 2 || e.pace.leaders.members[e.cfg.Self.Index].leaves(e.cfg.Now())
+}
 
 // successor chooses who leads after this node's block in a view.
 func (p *pacemaker) successor(view wire.View) uint8 {
@@ -150,9 +152,9 @@ func (p *pacemaker) successor(view wire.View) uint8 {
 		return p.leaders.of(p.firstLed(view+1, now))
 	}
 	chosen, found := p.leaders.of(view+1), false
-	// Only one that has just stepped in, or is deposed, passes the lead to a higher seat, so two that disagree do not pass it back and forth.
+	// Only one that has just stepped in, or may not last, passes the lead to a higher seat, so two that disagree do not pass it back and forth.
 	seats := self + 1
-	if p.deposed(self) || (p.leaders.of(view) == self && p.tenure.leader != self) {
+	if !p.mayLast(self, now) || (p.leaders.of(view) == self && p.tenure.leader != self) {
 		seats = uint8(p.committee.Size())
 	}
 	for seat := range seats {
@@ -164,7 +166,9 @@ func (p *pacemaker) successor(view wire.View) uint8 {
 }
 
 func (p *pacemaker) mayLast(member uint8, now time.Time) bool {
-	if member == p.cfg.Self.Index {
+	if p.leaders.members[member].leaves(now) {
+		return false
+	} else if member == p.cfg.Self.Index {
 		return !p.deposed(member)
 	}
 	return !p.deposed(member) && !p.tenure.exposed(member, now) && p.entered.Sub(p.leaders.members[member].spokeAt) < p.leaders.leastTimeout() &&
