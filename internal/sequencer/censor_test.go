@@ -125,3 +125,23 @@ func TestAVoterThatAloneDeposesALeaderGivesIn(t *testing.T) {
 	c.Run(time.Second)
 	require.Equal(t, refusals, c.metric(lone, "nullify_votes_total", "deposed"))
 }
+
+// Those that restart forget whom they have deposed, and name it again. It must not hand the lead back each time.
+func TestADeposedLeaderThatTheOthersKeepNamingGivesIn(t *testing.T) {
+	c := loaded(t)
+	c.spreadOut()
+	first := c.sequencers[0]
+	vote := func(block byte) wire.Vote {
+		b := wire.Ballot{Kind: wire.Notarize, View: 5, Block: sig.Hash{block}}
+		return wire.Vote{Ballot: b, Endorsement: wire.Endorsement{Signature: sim.Key(first.ID).Sign(b.Digest(c.Network))}}
+	}
+	first.Deliver(c.sequencers[1].ID, &wire.DoubleVote{First: vote(1), Second: vote(2)})
+	for _, n := range c.sequencers[1:] {
+		n.Kill()
+		c.start(n)
+		c.awaitReady()
+	}
+	c.Run(4 * time.Second)
+	led := c.proposers(2 * time.Second)
+	require.Len(t, slices.DeleteFunc(slices.Clone(led), func(slots int) bool { return slots == 0 }), 1, "the lead travels: %v", led)
+}

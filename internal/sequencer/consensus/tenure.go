@@ -33,8 +33,6 @@ type tenure struct {
 	since    time.Time     // this node signs, and finds the others far
 	leader   uint8         // of the last view that was notarized
 	behind   time.Duration // how much longer than due its run has taken
-	// overruled counts the blocks in a row that were notarized, though this node had refused them.
-	overruled wire.View
 	// passedOver counts this node's turns in a row that a block has given to another.
 	passedOver int
 }
@@ -43,6 +41,8 @@ type tenure struct {
 type record struct {
 	blame   int
 	deposed bool // it has been slow, has voted twice, or has failed twice
+	// overruled counts the blocks since its last incident that named it and were notarized, though this node had refused them.
+	overruled wire.View
 	// exposedUntil is when the proof that it has voted for two blocks stops counting.
 	exposedUntil time.Time
 	// backed is the last view in which it voted for a block. One that lacks a few slots casts only other votes.
@@ -58,7 +58,7 @@ func (t *tenure) incident(now time.Time, member uint8) {
 		t.members[i].blame -= t.members[i].blame / 4
 	}
 	m := &t.members[member]
-	m.deposed, m.blame, t.blamedAt = m.deposed || m.blame > 0, m.blame+fullBlame, now
+	m.deposed, m.blame, m.overruled, t.blamedAt = m.deposed || m.blame > 0, m.blame+fullBlame, 0, now
 }
 
 func (t *tenure) depose(now time.Time, member uint8) {
@@ -108,14 +108,13 @@ func (p *pacemaker) deposed(member uint8) bool {
 }
 
 // noteOverruled takes a view that was notarized. A voter that alone holds a leader to be slow is likely slow itself, and gives in.
+// So does a leader that the others keep naming, since they have restarted and forgotten its blame.
 func (p *pacemaker) noteOverruled(r *round) {
-	t := &p.tenure
-	if seat, named := r.proposal.Block.Body.Next.Named(); r.check == refused {
-		if t.overruled++; t.overruled >= p.depth() {
-			t.members[seat].deposed, t.overruled = false, 0
+	if seat, _ := r.proposal.Block.Body.Next.Named(); r.check == refused {
+		m := &p.tenure.members[seat]
+		if m.overruled++; m.overruled >= p.depth() {
+			m.deposed, m.blame, m.overruled = false, 0, 0
 		}
-	} else if named && r.check == accepted {
-		t.overruled = 0
 	}
 }
 
