@@ -133,11 +133,22 @@ func (u *rollout) tend() {
 	for _, m := range u.where(func(m *machine) bool { return m.liar == nil && m.Knows != nextRelease }) {
 		if u.passed(m.ID) {
 			u.saw("path/a switch stops a slow node")
-		} else if !u.calm() || u.heldBack[m.ID] || u.slow[m.ID] {
+		} else if !u.calm() || u.heldBack[m.ID] || (u.slow[m.ID] && u.spare(m.ID)) {
 			continue
 		}
 		u.install(m, nextRelease)
 	}
+}
+
+// spare reports whether a seat's layer has an honest quorum without it. Gateways may have been removed since the plan.
+func (u *rollout) spare(seat wire.NodeID) bool {
+	for _, layer := range fitness.LayersOf(u.registry, seat.Chain) {
+		if slices.Contains(layer.Seats, seat) {
+			others := u.where(func(m *machine) bool { return m.liar == nil && m.ID != seat && slices.Contains(layer.Seats, m.ID) })
+			return len(others) >= layer.Needed
+		}
+	}
+	return true
 }
 
 // urge has a lying sequencer propose every switch, and tell the others that it is due.
