@@ -172,7 +172,7 @@ func TestAStandbyMatchesTheShareThatWaitsForIt(t *testing.T) {
 	w, mute, primary, standby := restingWorld(t, 5, 2)
 	first := map[*sim.Node]*wire.ReportShare{}
 	bundle, called := w.sign("pay", payment{0, 1, 0}, 1, 2), false
-	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.TakeOver:
 			if !called {
