@@ -11,6 +11,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Slots that follow events under a light load](light-load.md)
 - [Waiting less for a leader that has gone quiet](paused-leaders.md)
 - [What a lost leader and its return cost](lost-leaders.md)
+- [Where the time goes while machines fail](tails-of-faults.md)
 - [What the slowest bundles at peak wait for](peak-tail.md)
 - [Why slots stay at 16 ms, and bundles skip a stream's pause](elastic-beat.md)
 - [What a slot costs the sequencers](sequencer-cpu.md)

@@ -87,4 +87,4 @@ Before that, `crash-under-load` on 6 cores had a `recovery_ms` of 3,992, 4,223 a
 ## Handing over at a stop
 
 A gateway already answered what it had taken. A primary that was told to stop ran no further slot, but went on vouching for sections while it saved, so its standby could go back to rest. It now calls the standby
-first, and vouches no more. A sequencer hands nothing over, and its stop costs a view's timeout.
+first, and vouches no more. A sequencer [has since done so too](tails-of-faults.md#a-sequencer-that-is-told-to-stop).
