@@ -53,9 +53,10 @@ type explorer struct {
 	searches     searchBudget
 	refreshes    pacer
 	survey       survey
-	listed       kept[wire.ID, bool] // the ids that pages have shown cut short, since no node has an index of their first digits
+	listed       kept[wire.ID, bool] // the ids and accounts that pages have shown cut short, since no node has an index of their first digits
 	assets       kept[holder, assetSearch]
 	refusals     kept[abortedBundle, []refusal]
+	abortDetails kept[wire.ID, historyRow]
 	descriptions descriptions
 }
 
@@ -81,7 +82,7 @@ func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source,
 		e.serve(w, r, "directory", 0, func(context.Context) (any, error) { return e.directory(), nil })
 	})
 	handle("/explorer/aborts", func(w http.ResponseWriter, r *http.Request) {
-		e.serve(w, r, "aborts", 0, func(context.Context) (any, error) { return e.recentRows(lastAborts(source)), nil })
+		e.serve(w, r, "aborts", 0, func(ctx context.Context) (any, error) { return e.aborts(ctx), nil })
 	})
 	handle("/explorer/submissions/{subject}", e.searching(e.submissionSearch))
 	handle("/explorer/accounts/{subject}", e.searching(e.accountSearch))
@@ -93,7 +94,15 @@ func Mount(mux *http.ServeMux, network *wire.Network, seat uint8, source Source,
 func (e *explorer) serve(
 	w http.ResponseWriter, r *http.Request, key string, refreshCost time.Duration, compute func(context.Context) (any, error),
 ) {
-	shared := e.answers.get(key, compute)
+	shared := e.answers.get(key, func(ctx context.Context) (any, error) {
+		value, err := compute(ctx)
+		if err != nil {
+			return nil, err
+		}
+		body, err := json.Marshal(value)
+		e.rememberListed(body)
+		return json.RawMessage(body), err
+	})
 	select {
 	case <-shared.ready:
 		wait, _ := e.visits.book(answerLife, visitCost, longestWait)

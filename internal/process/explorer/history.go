@@ -116,9 +116,6 @@ func (e *explorer) outcomes(ctx context.Context, account sig.PublicKey, chains [
 		}
 		seen[row.Chain] = true
 	}
-	for _, row := range slices.Concat(shown.Rows, shown.Further) {
-		e.listed.put(row.ID, true, keptIDs)
-	}
 	for _, row := range shown.Rows {
 		if before.Slot != 0 && row.mark.compare(before.mark) >= 0 && !slices.Contains(shown.Late, row.Chain) {
 			shown.Late = append(shown.Late, row.Chain)

@@ -124,7 +124,6 @@ func (o *overview) addPulse(pulse *gateway.Pulse) {
 
 func (e *explorer) recentRows(list []gateway.Finished) (rows []recentRow) {
 	for _, f := range list {
-		e.listed.put(f.ID, true, keptIDs)
 		row := recentRow{ID: f.ID, Slot: f.Slot, Cause: f.Cause.String(), Millis: millis(f.Timing.Final)}
 		for _, chain := range f.Chains() {
 			row.Chains = append(row.Chains, e.chainName(chain))

@@ -15,14 +15,28 @@ import (
 const (
 	// At least the last keptIDs that pages have listed can be found by their first digits.
 	keptIDs = 8192
+	// mostListed are taken from one answer, so that a memo full of digits cannot push out all others.
+	mostListed = 1024
 	// searchedOutcomes of each chain, the newest, are searched too, since they may have come through another gateway.
 	searchedOutcomes = 100
 	maxCompletions   = 20
 )
 
-var shortID = regexp.MustCompile(`^[0-9a-f]{8,63}$`)
+var (
+	shortID = regexp.MustCompile(`^[0-9a-f]{8,63}$`)
+	wholeID = regexp.MustCompile(`"[0-9a-f]{64}\\?"`) // as a JSON string, also inside another
+)
 
-// complete returns the ids that begin with some hex digits, of those that are recent or were lately listed.
+// rememberListed notes the ids and accounts in a page's JSON, which look alike.
+func (e *explorer) rememberListed(body []byte) {
+	for _, quoted := range wholeID.FindAll(body, mostListed) {
+		var id wire.ID
+		_, _ = hex.Decode(id[:], quoted[1:1+2*len(id)]) // they are hex digits
+		e.listed.put(id, true, keptIDs)
+	}
+}
+
+// complete returns the ids and accounts that begin with some hex digits, of those that are recent or were lately listed.
 func (e *explorer) complete(ctx context.Context, digits string) []string {
 	prefix, found := []byte(digits), []string{}
 	matches := func(id *wire.ID) bool {

@@ -150,12 +150,16 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
 
   browse("keeps an abort findable after other bundles, also by the start of its id", async (page, shows) => {
     const most = 2n ** 64n - 1n;
-    const { id } = await client.submit(client.build(payTwice(alice, most, 1), Key.generate()));
+    const payer = Key.generate();
+    const { id } = await client.submit(client.build(payTwice(alice, most, 1), payer));
     await Promise.all(Array.from({ length: 12 }, (_, i) => client.submit(client.build(payTwice(alice, i, 1), alice))));
     await page.getByRole("link", { name: "Recent aborts" }).press("Enter");
     await shows("h1", /Recent aborts/);
-    await shows("tr", new RegExp(`${short(id)}payments \\+ pointsaborted failed`));
+    const details = `\\d{4}.*by ${short(payer.account)}transfer${short(id)}payments \\+ pointsaborted failed \\w+ on p`;
+    await shows("tr", new RegExp(details));
     await fitsAPhone(page);
+    await search(page, short(payer.account));
+    await shows(".heading", new RegExp(`Account${payer.account}`));
     await search(page, id.slice(0, 8));
     await shows(".payments", /asked for, and not made.*18,446,744,073,709,551,615 to/);
     assert.ok(page.url().endsWith(id));
@@ -433,7 +437,7 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
       ["chain/<img src=x>", /No chain is named <img src=x>/],
       [`account/${alice.account}@nowhere`, /No chain is named nowhere/],
       ["search/a shop", /a shop is no chain's name/],
-      ["search/0123456789ab", /No recent id was found that begins with 0123456789ab/],
+      ["search/0123456789ab", /No recent id or account begins with 0123456789ab/],
     ] as const) {
       await page.goto(`${url}/#/${fragment}`);
       await shows(".banner.warn", message);

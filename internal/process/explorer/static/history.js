@@ -38,7 +38,7 @@ function joinOutcomes(outcomes) {
   return [...new Set(groups.values())].map((parts) => ({ parts, events: joinPayments(eventsOf(parts)) }));
 }
 
-function abortText(parts, refusals) {
+export function abortText(parts, refusals) {
   const causes = refusals.filter((refusal) => !isMismatch(refusal));
   if (causes.length === 0) return h("span.dim", mismatchNote);
   const where = (chain) =>

@@ -1,10 +1,14 @@
 import { h, svg } from "./dom.js";
+import { abortText } from "./history.js";
 import {
   bytes,
   chainLink,
+  chainLinks,
   chainState,
+  date,
   duration,
   empty,
+  hexLink,
   number,
   panel,
   plural,
@@ -52,17 +56,37 @@ export function overviewPage(data) {
   );
 }
 
+const abortTable = (aborts) =>
+  table(
+    ["When", "Signed", "Call", "Id", "Chains", "Outcome"],
+    aborts.map(({ id, chains, slot, cause, details }) => [
+      h("time", details?.time_ms > 0 ? date(details.time_ms) : `slot ${number(slot)}`),
+      details && h("span.signer", "by ", hexLink("account", details.signer)),
+      details && h("code.clip", details.method),
+      hexLink("submission", id),
+      chainLinks(chains),
+      [
+        tag("bad", "aborted"),
+        " ",
+        h("small", cause),
+        details && [
+          " ",
+          abortText(
+            chains.map((chain) => ({ chain })),
+            details.refusals,
+          ),
+        ],
+      ],
+    ]),
+  );
+
 export function abortsPage(aborts) {
   return h(
     "div.stack",
     h("div.heading", h("h1", "Recent aborts"), h("p.dim", "A chain's page leads to all its outcomes, however old.")),
     h(
       "div.history.steady",
-      panel(
-        "Aborted",
-        "through this gateway, newest first",
-        aborts ? recentTable(aborts) : empty("It remembers none."),
-      ),
+      panel("Aborted", "through this gateway, newest first", aborts ? abortTable(aborts) : empty("It remembers none.")),
     ),
   );
 }

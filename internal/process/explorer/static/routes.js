@@ -120,12 +120,12 @@ function idOrAccount(hex) {
 function shortId(digits) {
   return async (get) => {
     const ids = await get(`ids/${digits}`);
-    if (ids.length === 1) return { goTo: `#/submission/${ids[0]}` };
+    if (ids.length === 1) return { goTo: `#/search/${ids[0]}` };
     if (ids.length === 0) {
-      const advice = ". An older submission, or an account, needs all its 64 digits.";
-      return notFound("Nothing found", ["No recent id was found that begins with ", h("code", digits), advice]);
+      const advice = ". One that no page has lately shown needs all its 64 digits.";
+      return notFound("Nothing found", ["No recent id or account begins with ", h("code", digits), advice]);
     }
-    const links = ids.map((id) => h("p", h("a.mono", { href: `#/submission/${id}` }, id)));
-    return { content: panel("Several ids begin with these digits", false, links) };
+    const links = ids.map((id) => h("p", h("a.mono", { href: `#/search/${id}` }, id)));
+    return { content: panel("Several ids or accounts begin with these digits", false, links) };
   };
 }
