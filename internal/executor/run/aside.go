@@ -15,6 +15,8 @@ const (
 	// largeSlot is how many entries take about 2 ms, against which two further turns and a wakeup count for little.
 	largeSlot, largeEVMSlot = 320, 24
 	entryCost               = 6 * time.Microsecond
+	// freeEvery is how long large slots follow one another before a turn is left free, which keeps the calls waiting for some milliseconds.
+	freeEvery = 50 * time.Millisecond
 )
 
 // aside is a large slot, or any of a state on disk, that runs beside the events. Links, checks, roots and reads then go on meanwhile, and only the
@@ -23,6 +25,7 @@ type aside struct {
 	running bool
 	// justEnded keeps the next slot back for one turn, in which all that needs the replica gets it.
 	justEnded bool
+	freed     time.Time // when the last such turn was
 	waiting   []func()
 }
 
@@ -184,7 +187,7 @@ func (r *Runner) runAside() {
 	r.compute(cost, func() { thread.Run(func() { s.run(on, &r.cfg, r.program) }) }, func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
 		waiting := r.aside.waiting
-		r.aside = aside{justEnded: true}
+		r.aside = aside{freed: r.aside.freed}
 		if err := r.endSeries(s); err != nil {
 			r.cfg.Stop(err)
 			return
@@ -192,6 +195,12 @@ func (r *Runner) runAside() {
 		r.observe()
 		for _, event := range waiting {
 			event()
+		}
+		if now := r.cfg.Now(); r.LargeNext() && now.Sub(r.aside.freed).Abs() < freeEvery {
+			r.goOn(now)
+		}
+		if !r.Busy() {
+			r.aside.justEnded, r.aside.freed = true, r.cfg.Now()
 		}
 	})
 }

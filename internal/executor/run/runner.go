@@ -94,6 +94,7 @@ type Runner struct {
 	clock     *Clock
 	journal   Journal
 	observer  Observer
+	goOn      func(now time.Time)
 	metrics   metrics
 	migration migrationWatch
 
@@ -105,12 +106,12 @@ type Runner struct {
 	aside   aside
 }
 
-// NewRunner returns a runner that has no replica yet.
+// NewRunner returns a runner that has no replica yet. It calls goOn when a large slot has run and another waits. That may call Run.
 func NewRunner(
-	cfg node.Config, program replica.Program, queue Queue, clock *Clock, journal Journal, observer Observer,
+	cfg node.Config, program replica.Program, queue Queue, clock *Clock, journal Journal, observer Observer, goOn func(now time.Time),
 ) *Runner {
 	return &Runner{
-		cfg: cfg, program: program, queue: queue, clock: clock, journal: journal, observer: observer,
+		cfg: cfg, program: program, queue: queue, clock: clock, journal: journal, observer: observer, goOn: goOn,
 		metrics: newMetrics(cfg.Metrics), migration: newMigrationWatch(cfg),
 	}
 }
