@@ -22,6 +22,8 @@ const (
 	stepEvery            = 500 * time.Millisecond
 	stepEffort           = 100_000
 	stepCost, stepReturn = 300, 10
+	// No call runs while that work is encoded. It counts serialWeight times, since calls are only such a part of the effort.
+	serialWeight = 4
 )
 
 // tail bounds what a start runs again, by writing the final slots since the last checkpoint to a checkpoint.Tail. A start makes
@@ -68,7 +70,7 @@ func (d *disk) stepIfDue() {
 		return
 	}
 	spared := r.Effort - t.effort
-	if spared < stepReturn*(stepCost+replica.LoadEffort(0, uint64(t.headBytes))) || (spared < stepEffort && d.cfg.Now().Sub(t.at).Abs() < stepEvery) {
+	if spared < stepReturn*(stepCost+serialWeight*replica.LoadEffort(0, uint64(t.headBytes))) || (spared < stepEffort && d.cfg.Now().Sub(t.at).Abs() < stepEvery) {
 		return
 	}
 	head, slot, place := headOf(r), r.Last.Slot, t.place
