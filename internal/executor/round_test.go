@@ -156,3 +156,34 @@ func TestReadsKeepUpThoughRoundsWaitForAProcessor(t *testing.T) {
 		require.Len(t, reads, served)
 	}
 }
+
+// A round of provisional reads keeps the calls waiting, so a chain that has a queue must not allow one after each slot.
+func TestQueuedLargeSlotsFollowOneAnotherAndStarveNoProvisionalRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2)
+	n := w.executor(1, 1)
+	w.executor(1, 0).Kill() // so that n does not rest
+	for i := range uint8(3) {
+		w.executor(2, i).Kill()
+	}
+	w.submit(0, w.pay(1, 2)) // which stays unresolved
+	w.Run(500 * time.Millisecond)
+	n.WorkTime, w.heard = 30*time.Millisecond, nil
+	for i := range 200 {
+		w.submit(0, w.sign("pay", payment{2, 3, 1}, 1))
+		question := wire.Question{Query: "balance", Args: []byte(`{"To":1}`)}
+		w.gateway(1).Send(&wire.AskReads{Reads: []wire.Read{{Request: uint64(i), Provisional: true, Question: question}}}, n.ID)
+		w.Run(5 * time.Millisecond)
+	}
+	served, rounds := 0, map[wire.Slot]bool{}
+	for _, h := range w.heard {
+		if m, ok := h.m.(*wire.Answers); ok {
+			for _, a := range m.Answers {
+				require.Equal(t, wire.ReadServed, a.Status)
+				served, rounds[a.Reading.Slot] = served+1, true
+			}
+		}
+	}
+	require.Greater(t, served, 170)
+	require.LessOrEqual(t, len(rounds), 25, "of 33 with a free turn after each slot")
+}

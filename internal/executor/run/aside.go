@@ -196,7 +196,7 @@ func (r *Runner) runAside() {
 		for _, event := range waiting {
 			event()
 		}
-		if now := r.cfg.Now(); r.LargeNext() && now.Sub(r.aside.freed).Abs() < freeEvery {
+		if now := r.cfg.Now(); r.queue.Next() != nil && now.Sub(r.aside.freed).Abs() < freeEvery {
 			r.goOn(now)
 		}
 		if !r.Busy() {
