@@ -23,7 +23,6 @@ const USAGE = `checker/check [flags]
   --signed-ahead      fail unless some outcome was signed ahead
   --shared            run the eight chains on two groups of shared executors
   --archive           have the nodes archive their data within seconds
-  --packs             have storage keep history as packs
   --host ADDRESS=CMD  run a share of the nodes at this address, through this command; repeatable
   --topology HOSTS    print this seed's topology for these hosts, separated by commas, and do nothing else
   --genesis FILE      check a network that was made from that topology and runs elsewhere
@@ -41,7 +40,6 @@ const { values: flags } = parseArgs({
     "signed-ahead": { type: "boolean", default: false },
     shared: { type: "boolean", default: false },
     archive: { type: "boolean", default: false },
-    packs: { type: "boolean", default: false },
     host: { ...text, multiple: true },
     topology: text,
     genesis: text,
@@ -100,7 +98,6 @@ async function main(): Promise<boolean> {
   const faults = chosenFaults();
   const chosen = {
     signedAhead: flags["signed-ahead"],
-    packs: flags.packs,
     errands: faults.includes("errands"),
     archive: flags.archive,
     shared: flags.shared,

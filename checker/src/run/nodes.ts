@@ -24,7 +24,6 @@ export interface Site {
   shared: boolean;
   /** Nodes move their data to an archive within seconds. */
   archive: boolean;
-  packs: boolean;
   /** It has the chains for errands. */
   errands: boolean;
 }
@@ -230,9 +229,6 @@ export class LocalNetwork {
 
   #node(seat: string, folder: string, host: string): Node {
     this.#setArchive(seat, folder);
-    const settings = join(folder, "node.toml");
-    if (this.site.packs && seat.startsWith("storage"))
-      writeFileSync(settings, `packs = true\n${readFileSync(settings, "utf8")}`);
     const program = join(BIN, PROGRAMS[must(seat.split(":")[1])] ?? "harborline");
     return new Node([seat], folder, host, [...must(this.site.hosts.get(host)), program], this.onExit);
   }

@@ -64,7 +64,7 @@ export async function run(options: Options, recorder: Recorder): Promise<void> {
       async (session, users) => {
         const faults = new Faults(session, network, users);
         for (let round = 0; round < options.rounds && (await faults.round(options.faults)); round++);
-        if (options.packs) await requirePacks(network);
+        if (options.archive) await requirePacks(network);
       },
     );
     await eventually(60, () => !network.retired.some((node) => node.running));
