@@ -69,6 +69,12 @@ type Decision struct {
 	Votes  []Endorsement
 }
 
+// Gathered is the decision that a leader has made of the votes for its block.
+type Gathered struct {
+	Decision
+	Heard MemberSet // those who have voted in the view so far, by the sender's word
+}
+
 // AskViews asks a peer what it knows of the views past the sender's last slot.
 type AskViews struct {
 	Nonce   uint64 // of the sender's start
@@ -139,6 +145,12 @@ func (p *Proposal) Code(c *codec.Coder) {
 func (v *Vote) Code(c *codec.Coder) {
 	v.Ballot.Code(c)
 	v.Endorsement.Code(c)
+}
+
+// Code implements codec.Value.
+func (g *Gathered) Code(c *codec.Coder) {
+	g.Decision.Code(c)
+	g.Heard.Code(c)
 }
 
 // Code implements codec.Value.

@@ -74,6 +74,8 @@ var constructors, kindOf = index(
 	conversation{235, 244, kinds{235: of[AskBase], 236: of[Base]}},
 	// Sequencers, and the followers of the overview.
 	conversation{245, 247, kinds{245: of[briefSlice]}},
+	// The sequencers of a large committee.
+	conversation{248, 250, kinds{248: of[Gathered]}},
 )
 
 type kinds map[uint8]func() Message

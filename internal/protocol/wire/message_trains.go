@@ -84,7 +84,5 @@ func (h *Hinter) Code(c *codec.Coder) {
 func (p *Pace) Code(c *codec.Coder) {
 	codec.Uint(c, &p.BeatMicros)
 	c.Bool(&p.Thrifty)
-	for i := range p.Skipped {
-		codec.Uint(c, &p.Skipped[i])
-	}
+	p.Skipped.Code(c)
 }

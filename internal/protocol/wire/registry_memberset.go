@@ -3,6 +3,8 @@ package wire
 import (
 	"iter"
 	"math/bits"
+
+	"harborline.example/harborline/internal/base/codec"
 )
 
 // MemberSet is a set of a committee's members, by index. The zero value is empty.
@@ -39,5 +41,12 @@ func (s MemberSet) All() iter.Seq[uint8] {
 				}
 			}
 		}
+	}
+}
+
+// Code implements codec.Value.
+func (s *MemberSet) Code(c *codec.Coder) {
+	for i := range s {
+		codec.Uint(c, &s[i])
 	}
 }

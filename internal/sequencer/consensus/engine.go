@@ -94,6 +94,8 @@ type Engine struct {
 	blocks map[sig.Hash]*candidate
 	backed sig.Hash // the last block that this node found fit for its vote
 	record Record   // for the journal, with the next vote
+	// entrusted are the polls in which only the leader has been sent this key's vote.
+	entrusted []*poll
 	// adopted are slots that came as history, and are neither in the journal nor stored yet.
 	adopted []*ledger.Entry
 
@@ -148,6 +150,8 @@ func (e *Engine) Receive(from wire.NodeID, m wire.Message) {
 		e.onProposal(from, m)
 	case *wire.Vote:
 		e.onVote(from, m)
+	case *wire.Gathered:
+		e.onGathered(from, m)
 	case *wire.DoubleVote:
 		e.convict(m)
 	case *wire.HeldBack:
@@ -183,6 +187,7 @@ func (e *Engine) EndTurn() (deadline time.Time) {
 		e.askClocks(now)
 		e.tryFallback(now)
 		e.runView(now)
+		e.spreadOverdue(now)
 		e.fetchMissing(now)
 		e.secure()
 		e.keepAdopted(now)

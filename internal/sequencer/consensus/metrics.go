@@ -9,7 +9,7 @@ import (
 type metrics struct {
 	view, leader, timeout, reach, interval, signing, epoch prometheus.Gauge
 	clockJump, clockLead                                   prometheus.Gauge
-	fetches, fallbacks, earlyBlocks, unproven              prometheus.Counter
+	fetches, fallbacks, earlyBlocks, unproven, spread      prometheus.Counter
 	nullified                                              *prometheus.CounterVec
 	steps                                                  stepTimes
 }
@@ -32,6 +32,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		fallbacks:   family.Counter("fallback_joins", "Starts at which too few were signing to confirm the nonce."),
 		earlyBlocks: family.Counter("early_blocks", "Own blocks whose time was too far ahead of a voter's clock."),
 		unproven:    family.Counter("late_proofs", "Proofs of hints that a vote has had to wait too long for."),
+		spread:      family.Counter("spread_votes", "Votes that went to all of a large committee, since their leader had not gathered them."),
 		nullified:   family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
 	}
 }

@@ -179,7 +179,9 @@ func (p *pacemaker) led(r *round, now time.Time) (late time.Duration) {
 	}
 	p.noteLateness(late)
 	p.hearWish(r.leader, r.proposal)
-	if r.polls[wire.Nullify].decision == nil {
+	if r.ungathered {
+		p.leaders.led(r.leader, p.leaders.timeout(), now)
+	} else if r.polls[wire.Nullify].decision == nil {
 		p.leaders.led(r.leader, late, now)
 	}
 	p.judgeClock(r, now)

@@ -39,22 +39,23 @@ func (r *Record) Code(c *codec.Coder) {
 
 // round is what is known of one view.
 type round struct {
-	leader    uint8            // as far as the likely parent tells
-	*offer                     // the leader's
-	offers    map[uint8]*offer // by member
-	due       time.Time        // when the proposal was expected
-	keepsPace time.Time        // until when its proposal counts as no slower than a lasting leader's should be
-	pause     time.Duration    // that its block was to leave after its parent
-	backed    sig.Hash         // the block that this node has voted for, or means to; zero until then
-	proof     proofState       // of that block's batches
-	proofBy   time.Time        // when that is overdue
-	batched   time.Time        // since when its block could have had a batch, or zero
-	verdicts  bool             // this node, as its leader, is to leave batches out
-	reckless  bool             // its leader has taken the hint of a gateway that all doubt
-	heldBack  bool             // a vote had to wait for the block's time
-	prompted  wire.MemberSet   // those who have left the view, and were asked how it ended
-	abandoned bool             // by this key, with a run of views
-	polls     [wire.Abandon + 1]poll
+	leader     uint8            // as far as the likely parent tells
+	*offer                      // the leader's
+	offers     map[uint8]*offer // by member
+	due        time.Time        // when the proposal was expected
+	keepsPace  time.Time        // until when its proposal counts as no slower than a lasting leader's should be
+	pause      time.Duration    // that its block was to leave after its parent
+	backed     sig.Hash         // the block that this node has voted for, or means to; zero until then
+	proof      proofState       // of that block's batches
+	proofBy    time.Time        // when that is overdue
+	batched    time.Time        // since when its block could have had a batch, or zero
+	verdicts   bool             // this node, as its leader, is to leave batches out
+	reckless   bool             // its leader has taken the hint of a gateway that all doubt
+	heldBack   bool             // a vote had to wait for the block's time
+	prompted   wire.MemberSet   // those who have left the view, and were asked how it ended
+	ungathered bool             // this node has waited in vain for its leader to gather the votes
+	abandoned  bool             // by this key, with a run of views
+	polls      [wire.Abandon + 1]poll
 }
 
 // offer is a member's first proposal in a view. It is empty until that comes.
@@ -76,11 +77,12 @@ func (r *round) expect(leader uint8) { r.leader, r.offer = leader, r.offerOf(lea
 
 // poll is the votes of one kind in one view.
 type poll struct {
-	own      *wire.Vote
-	released time.Time // when own was on disk; zero until then
-	votes    []heardVote
-	grew     time.Time // when the last of them came
-	decision *wire.Decision
+	own       *wire.Vote
+	released  time.Time // when own was on disk; zero until then
+	votes     []heardVote
+	grew      time.Time // when the last of them came
+	decision  *wire.Decision
+	gatherers wire.MemberSet // those who have sent one
 }
 
 // heardVote is a member's first vote in a poll. Its signature is checked only if it would complete a quorum.
@@ -170,7 +172,7 @@ func (e *Engine) gate(v *wire.Vote) {
 			e.timeStep(e.metrics.steps.voted, c)
 			noteStep(steps.Voted, c)
 		}
-		e.cfg.Send(v, e.audience()...)
+		e.sendVote(p)
 		e.release(p)
 	})
 	if v.Ballot.Kind == wire.Finalize {
@@ -301,6 +303,7 @@ func (e *Engine) verify(b wire.Ballot, votes []*heardVote) (valid wire.Tally) {
 // decide acts on a new decision whose signatures hold.
 func (e *Engine) decide(d *wire.Decision) {
 	b := d.Ballot
+	e.announce(d)
 	e.record.Decisions = append(e.record.Decisions, *d)
 	if at := slices.IndexFunc(d.Votes, func(v wire.Endorsement) bool { return v.Index == e.cfg.Self.Index }); at >= 0 {
 		e.recall(&wire.Vote{Ballot: b, Endorsement: d.Votes[at]})

@@ -177,6 +177,11 @@ func (r *run) misinformer(seat wire.NodeID) {
 			m.Ballot.View += pick[wire.View](r, 0, 1, 1000)
 			m.Endorsement.Signature = sim.Key(seat).Sign(m.Ballot.Digest(r.registry))
 			m.Endorsement.Signature[0] ^= pick[byte](r, 0, 1)
+		case *wire.Gathered:
+			if m.Heard = (wire.MemberSet{r.Rand.Uint64(), r.Rand.Uint64()}); r.Chance(0.3) {
+				return nil
+			}
+			m.Votes[0].Signature[0] ^= pick[byte](r, 0, 1)
 		case *wire.AskViews:
 			m.Joining, m.Nonce = true, r.Rand.Uint64()
 		case *wire.Views:
