@@ -90,6 +90,7 @@ type Follower struct {
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
 	shunned  shunning
+	absences absences
 	left     left
 	currency currency
 	wait     wait
@@ -288,6 +289,7 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	case !staying && (age-f.leastAge > staleAfter+2*f.reach || !f.gains(now, age) || f.drops > mostDropCost):
 		f.move()
 	case age < behindAfter && f.shuns(lastView, p.Header.View, now):
+	case age < behindAfter && f.leavesSlow(&p.Finality):
 	case age < behindAfter && f.joinsNeighbours(from, now):
 	case f.goesNearer(now):
 	case f.unacked >= wire.FollowWindow/2 || now.Sub(f.renewed) >= renewEvery:

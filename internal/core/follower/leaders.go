@@ -14,9 +14,10 @@ const (
 	mostDirectExecutors = 300
 )
 
-// coming returns up to so many of the leaders after the last train, or none if they are not known. Only speed depends on it.
+// coming returns up to so many of the leaders after the last train, or none if they are not known. A large committee has proposed
+// further blocks by the time that one is final. Only speed depends on it.
 func (f *Follower) coming(count int) []wire.NodeID {
-	if f.Wide() || f.cfg.Now().Sub(f.arrived) >= freshBeats*f.Interval() {
+	if f.Wide() || f.cfg.Network.Sequencers().Large() || f.cfg.Now().Sub(f.arrived) >= freshBeats*f.Interval() {
 		return nil
 	}
 	return f.inTurn(count)
