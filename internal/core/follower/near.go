@@ -46,6 +46,7 @@ func (f *Follower) settleRivalry(first wire.NodeID) {
 	case r == nil || r.source == f.source:
 	case first == f.sequencer(r.source):
 		f.leave()
+		delete(f.left, r.source)
 		f.source, f.leastAge, f.pace = r.source, r.leastAge, r.pace
 		f.renew(false)
 	default:

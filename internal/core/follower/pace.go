@@ -35,5 +35,8 @@ func (f *Follower) Interval() time.Duration {
 	return max(f.Beat(), f.cfg.Network.Params.SlotInterval())
 }
 
-// Stretch is by how much crowded machines have lengthened that.
-func (f *Follower) Stretch() time.Duration { return f.cfg.Network.Params.StretchOf(f.Interval()) }
+// Stretch is by how much crowded machines have lengthened that, or the sequencers miss it. Whoever waits for the log allows for it.
+func (f *Follower) Stretch() time.Duration {
+	params := &f.cfg.Network.Params
+	return params.StretchOf(min(f.Interval()+time.Duration(f.pace.LagMicros)*time.Microsecond, wire.MaxStretch*params.SlotInterval()))
+}

@@ -267,7 +267,7 @@ func (a *attested) opened(first offer, proven []wire.ProvenOutcome) {
 }
 
 func (o *outcomes) takeOverAfter() time.Duration {
-	least := leastTakeOver + stretchFactor*o.cfg.Network.Params.StretchOf(o.view.Interval)
+	least := leastTakeOver + stretchFactor*o.view.Stretch
 	return min(max(least, takeOverFactor*o.gap.Mean()), longestSample)
 }
 

@@ -23,6 +23,8 @@ type View struct {
 	Final *wire.FinalHeader
 	// Beat is the time between trains, and Interval is that under load. Crowded machines lengthen both.
 	Beat, Interval time.Duration
+	// Stretch is by how much trains are further apart than on machines with room, so that what waits for them is late and not lost.
+	Stretch time.Duration
 	// RoundTrip is the time to the nearest quorum of sequencers and back.
 	RoundTrip time.Duration
 	// Wide is set if the sequencers are far apart.

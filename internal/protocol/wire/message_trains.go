@@ -49,6 +49,7 @@ func (*Leaving) Code(*codec.Coder) {}
 // Pace tells a follower of a change in how trains run. Until it comes, the zero value holds.
 type Pace struct {
 	BeatMicros uint32    // the time between trains, or zero for the SlotInterval
+	LagMicros  uint32    // by how much trains under load have lately been further apart than that
 	Thrifty    bool      // leaders take no batch on a hint
 	Skipped    MemberSet // the sequencers whose turns to lead are passed over
 }
@@ -83,6 +84,7 @@ func (h *Hinter) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (p *Pace) Code(c *codec.Coder) {
 	codec.Uint(c, &p.BeatMicros)
+	codec.Uint(c, &p.LagMicros)
 	c.Bool(&p.Thrifty)
 	p.Skipped.Code(c)
 }

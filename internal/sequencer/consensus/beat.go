@@ -29,6 +29,7 @@ type crowding struct {
 	// spare is by how many the reports of executors with time to spare have lately outnumbered the others, within mostSpare.
 	spare  int
 	needed time.Duration
+	lag    lag
 	wishes [wire.MaxMembers]time.Duration // in each member's last block
 	agreed time.Duration                  // their median, which liars cannot move
 }
@@ -60,6 +61,7 @@ func (e *Engine) SignsAhead() bool { return !e.pace.thrifty() && !e.pace.loaded(
 func (p *pacemaker) committed(c, parent *candidate) {
 	p.load.Observe(c.block, p.cfg.Network.Params)
 	p.trains.bundles.Observe(parent.state, c.block)
+	p.crowding.lag.observe(c.block, p.beat(), p.loaded() && !p.wide(), p.cfg.Network.Params)
 	if len(c.block.Body.Batches) == 0 && (parent.train.More || c.train.More) {
 		return
 	}
@@ -108,7 +110,7 @@ func (e *Engine) Pace() (pace wire.Pace) {
 	if beat := p.beat(); beat != p.cfg.Network.Params.SlotInterval() {
 		pace.BeatMicros = uint32(beat.Microseconds())
 	}
-	pace.Thrifty = p.thrifty()
+	pace.LagMicros, pace.Thrifty = uint32(p.crowding.lag.told.Microseconds()), p.thrifty()
 	for member := range uint8(p.committee.Size()) {
 		if p.skips(member, now) {
 			pace.Skipped.Add(member)
