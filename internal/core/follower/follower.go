@@ -432,7 +432,7 @@ func (f *Follower) check() {
 	case f.probed:
 		f.hedge()
 		f.askNewest()
-	case f.expecting && f.inRow && !f.Wide() && !f.repeats.staying(now): // a probe of a dead source would double the wait
+	case f.expecting && f.inRow && !f.Wide() && !f.repeats.staying(now) && !f.servesNeighbours(now): // a probe of a dead source would double the wait
 		f.rival = &rival{f.source, f.leastAge, f.pace}
 		f.move()
 	default:

@@ -40,3 +40,8 @@ func (f *Follower) joinsNeighbours(from wire.NodeID, now time.Time) bool {
 	f.subscribe()
 	return true
 }
+
+// servesNeighbours reports whether the source is bringing other seats new slots. Most likely the log then has nothing for this one.
+func (f *Follower) servesNeighbours(now time.Time) bool {
+	return f.cfg.Commons != nil && now.Sub(f.cfg.Commons.Heard(uint8(f.source))).Abs() < f.patience/2
+}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -45,6 +47,8 @@ type Commons interface {
 	// Source notes that the seat listens to a sequencer and has a slot. Of the sequencers that keep some seat up to date, it returns
 	// the one that has done so for longest and is not shunned, or else the seat's own.
 	Source(own uint8, slot wire.Slot, shunned wire.MemberSet) uint8
+	// Heard returns when a sequencer last brought the process a new slot, or zero if it keeps no seat up to date.
+	Heard(sequencer uint8) time.Time
 	// Note durably replaces the seat's note, of up to MaxNoteBytes. After an error either note may be kept. The newest
 	// finalization that any seat has given is kept too.
 	Note(note []byte, finalization *wire.Decision, done func(error))

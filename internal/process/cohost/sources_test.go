@@ -21,7 +21,7 @@ func TestScatteredSeatsSettleOnFewSources(t *testing.T) {
 	}
 	bring := func(slot wire.Slot) (moves int, used wire.MemberSet) {
 		for _, i := range random.Perm(len(seats)) {
-			if chosen := all.choose(seats[i], slot, shunned[i]); chosen != seats[i] {
+			if chosen := all.choose(source{sequencer: seats[i], slot: slot}, shunned[i]); chosen != seats[i] {
 				seats[i], moves = chosen, moves+1
 			}
 			used.Add(seats[i])
@@ -38,8 +38,8 @@ func TestScatteredSeatsSettleOnFewSources(t *testing.T) {
 
 func TestNoSeatIsSentToASourceThatHasFallenSilent(t *testing.T) {
 	var all sources
-	require.EqualValues(t, 3, all.choose(3, 10, wire.MemberSet{}))
-	require.EqualValues(t, 3, all.choose(5, 11, wire.MemberSet{}))
-	require.EqualValues(t, 5, all.choose(5, 20, wire.MemberSet{}))
-	require.EqualValues(t, 5, all.choose(3, 20, wire.MemberSet{}), "it has lost its place")
+	require.EqualValues(t, 3, all.choose(source{sequencer: 3, slot: 10}, wire.MemberSet{}))
+	require.EqualValues(t, 3, all.choose(source{sequencer: 5, slot: 11}, wire.MemberSet{}))
+	require.EqualValues(t, 5, all.choose(source{sequencer: 5, slot: 20}, wire.MemberSet{}))
+	require.EqualValues(t, 5, all.choose(source{sequencer: 3, slot: 20}, wire.MemberSet{}), "it has lost its place")
 }
