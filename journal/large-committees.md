@@ -53,6 +53,28 @@ The test pauses 31 simulated sequencers for 400 ms, and lets them run for 8, aga
 **What lost.** At first, timed resends of later certificates went only to the next seven leaders too. With 150 ms between sequencers, leaders ran many views ahead of the last slot that the gateway had seen.
 So those seven were the wrong ones, 70% of certificates still went to most, each only once it was the oldest, and the gateway served 95 bundles in place of 114. A guess at the leaders may only add a way, and must not be the only one.
 
+## A hundred on separate machines
+
+**The question.** Do 100 sequencers, of which one is down, carry the peak with a p99 of 500 ms? One machine cannot run them. They had two cores each, with 4 x 4 for gateways, 12 x 2 for storage and 5 x 8 for executors.
+The method is that of [the other fleets](trains-on-a-fleet.md). Each row is one run, in this order, and broke no promise.
+
+| votes go | bundles' median, p99 | refused | votes and decisions a second | a sequencer's machine busy | from proposal to final | hosts took over 20% of |
+|---|---|---|---|---|---|---|
+| to the leader | 294, 665 | 8 | 22,000 | 24% | 43 | 6 machines, and a generator lost 46% |
+| from each to each | 394, 2,055 | 169 | 436,000 | 58% | 47 | 8 |
+| to the leader | 351, 2,673 | 2,528 | 33,000 | 27% | 45 | 8 |
+
+**Votes now go to the block's leader,** who sends everyone the decision (consensus/gather.go). Its two further hops cost no more than the 200 packets that each machine had to send and take in a row.
+
+- Each member still checks a quorum's signatures, so safety is as before. A vote whose decision does not come within a timeout goes to all, and a leader for whom that happens twice in a row is penalized.
+- The leader also says whom it has heard. Without that, the third whose votes miss a decision would seem silent. One whose votes miss both does seem so, and is passed over.
+- Fewer peers hold a vote now. That matters only to a sequencer that lost its disk and joins while too few sign, which already counts as one who may lie.
+- **Not built: a lead that lasts.** It would end all guessing at the leader. But one machine would then handle 500 packets in every slot, which takes about 25 ms here.
+
+In the third run, gateways had sources that were up to 350 ms late, and sent their certificates to leaders whose turns had passed. Batches then waited up to 780 ms, and chains lagged. A member leads once in 3 s, so its turns
+show too late that it is slow. **Followers now leave a source whose vote is missing from four finalizations in a row.** Certificates go to the next seven leaders and reports to the source, since two further blocks
+have been proposed by the time that one is final.
+
 ## The simulator
 
 Seeds from 50,000,000 have 31 sequencers, and those from 51,000,000 have 100, with up to 10 and 33 liars. The first 48 and the first 6 pass. A seed takes 6 s and 60 s even with hashes in place of signatures,
