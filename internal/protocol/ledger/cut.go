@@ -5,8 +5,12 @@ import (
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/merkle"
+	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/protocol/wire"
 )
+
+// Hashing manyReports, or as many slices, takes longer than waking another thread.
+const manyReports = 128
 
 // slicing is a block's slices, with the tree over them. Only a topic that this block or its parent touches costs anything,
 // since the empty slices of the others stay as they were.
@@ -44,8 +48,12 @@ func (d *Draft) slice() slicing {
 			empty.Prev = s.LastSlice(id)
 			leaves[i].Value = codec.Encode(empty) // it may last for good, so it must keep nothing else alive
 		}
-		leaves[i].Hash = leaves[i].Value.Digest()
 	}
+	parallel.Ranges(len(leaves), manyReports, func(from, to int) {
+		for i := from; i < to; i++ {
+			leaves[i].Hash = leaves[i].Value.Digest()
+		}
+	})
 	if after.briefed {
 		leaves = append(leaves, merkle.Leaf[wire.EncodedSlice]{Index: count - 1, Hash: brief.Digest(), Value: wire.EncodedSlice(brief)})
 	}

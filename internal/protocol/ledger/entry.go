@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -89,14 +90,21 @@ func (e *Entry) Prove(id wire.ChainID) *wire.ProvenSlice {
 func (d *Draft) Seal(nonces []wire.Nonce, next wire.Succession) (*Entry, *State) {
 	d.body.Nonces, d.body.Next, d.body.Base = nonces, next, d.parent.asBase()
 	s := d.next
-	s.slicing, s.owedSince = d.slice(), s.Slot
+	var body sig.Hash
+	if hash := func() { body = d.body.Digest() }; len(d.body.Reports) < manyReports {
+		s.slicing = d.slice()
+		hash()
+	} else {
+		parallel.Do(func() { s.slicing = d.slice() }, hash)
+	}
+	s.owedSince = s.Slot
 	for _, t := range s.topics.owing() {
 		s.owedSince = min(s.owedSince, t.unreported[0])
 	}
 	e := &Entry{slicing: s.slicing}
 	e.Block = wire.Block{Body: d.body, Header: wire.BlockHeader{
 		Slot: s.Slot, View: s.View, Parent: d.parent.Hash, Time: s.Time, Lagging: d.lagging(),
-		Topics: uint32(s.slicing.tree.Len()), Slices: s.slicing.tree.Root(), Body: d.body.Digest(), Registry: s.ref,
+		Topics: uint32(s.slicing.tree.Len()), Slices: s.slicing.tree.Root(), Body: body, Registry: s.ref,
 	}}
 	s.topics.growTo(s.registry.ChainCount() + 1)
 	if s.ref != d.parent.ref {

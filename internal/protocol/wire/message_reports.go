@@ -2,6 +2,7 @@ package wire
 
 import (
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/base/sig"
 )
 
@@ -17,9 +18,12 @@ func (e *Evidence) Digests(n *Network, reports []Report) ([]sig.Hash, bool) {
 		return nil, false
 	}
 	digests := make([]sig.Hash, len(reports))
-	for i := range reports {
-		digests[i] = reports[i].DigestOn(n, e.Bases[i])
-	}
+	const worthAThread = 128
+	parallel.Ranges(len(reports), worthAThread, func(from, to int) {
+		for i := from; i < to; i++ {
+			digests[i] = reports[i].DigestOn(n, e.Bases[i])
+		}
+	})
 	return digests, true
 }
 

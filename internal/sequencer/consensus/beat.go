@@ -60,7 +60,7 @@ func (e *Engine) SignsAhead() bool { return !e.pace.thrifty() && !e.pace.loaded(
 // committed takes each slot.
 func (p *pacemaker) committed(c, parent *candidate) {
 	p.load.Observe(c.block, p.cfg.Network.Params)
-	p.trains.bundles.Observe(parent.state, c.block)
+	p.trains.bundles.ObserveFinal(parent.state, c.block)
 	p.crowding.lag.observe(c.block, p.beat(), p.loaded() && !p.wide(), p.cfg.Network.Params)
 	if len(c.block.Body.Batches) == 0 && (parent.train.More || c.train.More) {
 		return

@@ -12,11 +12,21 @@ type openBundles struct {
 	all   ledger.Bundles
 	after *ledger.State // nil once all has changed
 	gap   time.Duration
+	// observed has the last blocks by slot, so that one which becomes final is not counted again.
+	observed [maxDepth]*wire.Block
 }
 
 func (b *openBundles) Observe(parent *ledger.State, block *wire.Block) (ended, last []wire.ChainID) {
-	b.after = nil
+	b.after, b.observed[block.Header.Slot%maxDepth] = nil, block
 	return b.all.Observe(parent, block)
+}
+
+// ObserveFinal takes each slot.
+func (b *openBundles) ObserveFinal(parent *ledger.State, block *wire.Block) {
+	if b.observed[block.Header.Slot%maxDepth] != block {
+		b.Observe(parent, block)
+	}
+	b.observed[block.Header.Slot%maxDepth] = nil
 }
 
 func (b *openBundles) Expect(s *ledger.State, voting []wire.ChainID) {
