@@ -10,10 +10,31 @@ import (
 // unsaved calls at two gateways (line.go), and a busy signer often has. So once that has happened, all calls of that signer go
 // where its last bundle went, for as long as it sends bundles. Only speed depends on this.
 //
+// A bundle that has waited would go to the gateway that saves last, which is the busiest, and in time all busy signers would follow. So
+// if that one is crowded, the bundle waits for it too, and goes to the one that has least.
+//
 // All of this runs with the dispatcher's mutex held.
 
 // companyFor is how long after its last bundle a signer's calls stay together.
 const companyFor = 5 * time.Second
+
+// A gateway is crowded if it has crowdedTimes the open requests of another, and crowdedBy more.
+const crowdedTimes, crowdedBy = 2, 64
+
+// relief returns the near gateway that has least, if l is crowded beside it.
+func (f *fleet) relief(l *link, chains []ChainID, now time.Duration) (least *link) {
+	for _, other := range f.usual() {
+		if len(l.attempts) > crowdedTimes*len(other.attempts)+crowdedBy && other.welcomes(chains, now) &&
+			(least == nil || len(other.attempts) < len(least.attempts)) {
+			least = other
+		}
+	}
+	return least
+}
+
+func (l *link) welcomes(chains []ChainID, now time.Duration) bool {
+	return l.condition(now) == sound && now >= l.refusingUntil && l.pauses.find(false, chains, now) == nil
+}
 
 // companies has the signers whose calls stay together.
 type companies struct {
@@ -27,10 +48,16 @@ type company struct {
 }
 
 // noteSplit takes a new request, and finds the signers for whose calls at two gateways it has to wait.
-func (c *companies) noteSplit(r *request, now time.Duration) {
+func (c *companies) noteSplit(r *request, f *fleet, now time.Duration) {
 	for s, first := range r.before {
 		for other, second := range r.before {
-			if s.Signer == other.Signer && first.link != nil && second.link != nil && first.link != second.link {
+			if first.link == nil || second.link == nil || first.link == second.link {
+				continue
+			}
+			if r.movesTo == nil {
+				r.movesTo = f.relief(first.link, r.chains, now)
+			}
+			if s.Signer == other.Signer {
 				c.begin(s.Signer, first.link, now)
 			}
 		}
@@ -48,13 +75,16 @@ func (c *companies) begin(signer PublicKey, at *link, now time.Duration) {
 }
 
 // noteAttempt follows the start of one.
-func (c *companies) noteAttempt(r *request, now time.Duration) {
-	if len(r.chains) < 2 {
+func (c *companies) noteAttempt(r *request, f *fleet, now time.Duration) {
+	if r.movesTo = nil; len(r.chains) < 2 {
 		return
 	}
 	for s := range r.queues {
-		if now < c.of[s.Signer].until {
-			c.begin(s.Signer, r.link, now)
+		if kept := c.of[s.Signer]; now < kept.until {
+			if kept.at != r.link && f.relief(r.link, r.chains, now) == nil { // a bundle's other signer draws nobody into a crowd
+				kept.at = r.link
+			}
+			c.begin(s.Signer, kept.at, now)
 		}
 	}
 }
@@ -66,7 +96,7 @@ func (c *companies) gateway(r *request, among []*link, now time.Duration) *link 
 		if now >= kept.until || !slices.Contains(among, kept.at) {
 			continue
 		}
-		if l := kept.at; l.condition(now) == sound && now >= l.refusingUntil && l.pauses.find(false, r.chains, now) == nil {
+		if l := kept.at; l.welcomes(r.chains, now) {
 			return l
 		}
 	}

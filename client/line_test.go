@@ -721,3 +721,26 @@ func TestALineWhoseRequestsHaveOtherRoutesLeavesARefusingGatewayTogether(t *test
 		require.EqualValues(t, len(all), saved.Load())
 	})
 }
+
+func TestABundleThatHasWaitedTakesItsSignerAwayFromACrowdedGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSender(t)
+		gateways := newFakes(t, s.saves, s.saves)
+		c := dial(t, gateways, client.Options{AllGateways: true})
+		crowded, other := gateways[c.UsualGateway(build(t, "chain-1"))], gateways[c.UsualGateway(build(t, "chain-2"))]
+		require.NotSame(t, crowded, other)
+		s.send(c, "chain-1") // the streams are open after this
+		s.requireAllInOrder()
+		crowded.lag.Store(int64(15 * time.Millisecond))
+		other.lag.Store(int64(5 * time.Millisecond))
+		for range 100 {
+			s.send(c, "chain-1")
+		}
+		s.send(c, "chain-2")
+		s.send(c, "chain-1", "chain-2")
+		s.requireAllInOrder()
+		s.send(c, "chain-1")
+		s.requireAllInOrder()
+		require.Equal(t, []int64{101, 3}, []int64{crowded.received.Load(), other.received.Load()})
+	})
+}
