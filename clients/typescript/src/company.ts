@@ -1,11 +1,26 @@
 // Calls go to their chains' usual gateways, which keeps sections few. But a bundle has to wait while its signer has unsaved calls at
 // two gateways (turn.ts), and a busy signer often has. So once that has happened, all calls of that signer go where its last bundle
 // went, for as long as it sends bundles. Only speed depends on this.
+//
+// A bundle that has waited would go to the gateway that saves last, which is the busiest, and in time all busy signers would follow. So
+// if that one is crowded, the bundle waits for it too, and goes to the one that has least.
 
 import type { Gateway } from "./gateways.js";
 
 /** How long after its last bundle a signer's calls stay together. */
 const companyForMs = 5_000;
+
+/** A gateway is crowded if it has crowdedTimes the open requests of another, and crowdedBy more. */
+const [crowdedTimes, crowdedBy] = [2, 64];
+
+const loadOf = (gateway: Gateway) => gateway.awaitingSilence.size;
+const isCrowded = (gateway: Gateway, beside: Gateway) => loadOf(gateway) > crowdedTimes * loadOf(beside) + crowdedBy;
+
+/** Returns the candidate that has least, if one of some gateways is crowded beside it. */
+export function reliefOf(gateways: Gateway[], candidates: Gateway[]): Gateway | undefined {
+  const [least] = [...candidates].sort((a, b) => loadOf(a) - loadOf(b));
+  return least && gateways.some((gateway) => isCrowded(gateway, least)) ? least : undefined;
+}
 
 /** The signers whose calls stay together. */
 export class Companies {
@@ -23,7 +38,8 @@ export class Companies {
 
   /** Follows the start of a bundle's attempt. */
   noteBundle(signer: string, at: Gateway): void {
-    if (this.gatewayOf(signer)) this.begin(signer, at);
+    const kept = this.gatewayOf(signer);
+    if (kept) this.begin(signer, isCrowded(at, kept) ? kept : at); // a bundle's other signer draws nobody into a crowd
   }
 
   gatewayOf(signer: string): Gateway | undefined {

@@ -1,6 +1,7 @@
 // One request's way to its answer. An attempt that is overdue, or whose gateway falls silent, stays open while the next
 // gateway is tried. The first verified answer wins. So a frozen gateway costs one wait, and a slow one loses no work.
 
+import { reliefOf } from "./company.js";
 import type { Spares } from "./spare.js";
 import type { Life } from "./carrier.js";
 import { fromAttempt, HarborlineError, OutOfTurn } from "./errors.js";
@@ -172,6 +173,8 @@ class Pursuit<T> implements Member {
   /** A read's spares, of which only the last may be open. */
   #called?: Attempt[];
   #turn: Turn | undefined;
+  /** It is to have the first attempt, in place of a crowded gateway that has the requests before this one. */
+  #movesTo: Gateway | undefined;
   /** An attempt is due, and waits for earlier submissions. */
   #behind = false;
   /** When it first waited behind a refusal, and how far its lines had got. */
@@ -207,11 +210,18 @@ class Pursuit<T> implements Member {
     else if (this.#hasTurn(performance.now())) this.#launch();
   }
 
-  /** Puts first the gateway that its signer's calls stay at, if that is well. */
+  /** Puts first the gateway that its signer's calls stay at, if that is well, or finds them another. */
   #keepCompany(now: number): void {
-    const [gateway, traffic] = [this.#turn?.company, this.plan.traffic];
-    if (!gateway || !this.#idle.includes(gateway) || gateway.penalty(now) > 0) return;
-    if (!traffic || !gateway.pauses.find(traffic, now)) this.#prefer(gateway);
+    const [gateway, split] = [this.#turn?.company, this.#turn?.splitAmong];
+    if (gateway && this.#isWelcome(gateway, now)) this.#prefer(gateway);
+    if (!split) return;
+    const candidates = this.#idle.filter((other) => this.#isWelcome(other, now));
+    this.#movesTo = reliefOf(split, candidates);
+  }
+
+  #isWelcome(gateway: Gateway, now: number): boolean {
+    const { traffic } = this.plan;
+    return this.#idle.includes(gateway) && gateway.penalty(now) <= 0 && !(traffic && gateway.pauses.find(traffic, now));
   }
 
   openAt(): Gateway[] {
@@ -310,9 +320,12 @@ class Pursuit<T> implements Member {
       this.#fail(isFree);
       return false;
     }
+    const to = this.#movesTo && this.#isWelcome(this.#movesTo, now) ? this.#movesTo : undefined;
+    if (to) this.#prefer(to);
     if (!isFree || !turn.isFirst) {
       const refusal = turn.refusalAhead;
-      const usable = (lead: Gateway) => this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
+      const usable = (lead: Gateway) =>
+        lead === (to ?? lead) && this.#idle.includes(lead) && !this.#failover?.isRefusedForGoodBy(lead);
       const lead = refusal || !isFree ? undefined : turn.leads.find(usable);
       if (!lead || !turn.seekRoom()) {
         if (refusal && !this.#heldUp) {
@@ -439,6 +452,7 @@ class Pursuit<T> implements Member {
   }
 
   #launch(): void {
+    this.#movesTo = undefined;
     const { patienceMs, network, traffic } = this.plan;
     const gateway = this.#idle.shift();
     if (!gateway) {

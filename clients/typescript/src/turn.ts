@@ -65,6 +65,8 @@ export class Turn {
   #refusal: HarborlineError | undefined;
   /** The chains on which it has been told that it is kept out. */
   #keptOutOn: string[] | undefined;
+  /** The gateways that had the requests just before it when it joined, if those were several. */
+  splitAmong: Gateway[] | undefined;
 
   constructor(
     private readonly sending: Sending,
@@ -82,6 +84,7 @@ export class Turn {
       const at = before && turnOf(before).member.openAt().at(-1);
       return at ? { signer, at } : [];
     });
+    if (earlier.some(({ at }) => at !== earlier[0]?.at)) this.splitAmong = earlier.map(({ at }) => at);
     for (const { signer, at } of earlier) {
       if (earlier.some((other) => other.signer === signer && other.at !== at))
         this.sending.sender.companies.begin(signer, at);

@@ -211,6 +211,20 @@ test("only one of a signer's bundles waits for its calls at two gateways", async
   assert.equal(await gatewaysUsed(), 2, "after a time without bundles, calls go to their chains' gateways again");
 });
 
+test("a bundle that has waited takes its signer away from a crowded gateway", async (t) => {
+  const s = sender(t, { tripMs: 40 }, { tripMs: 10 });
+  for (let i = 0; i < 50; i++) s.send([2]); // a light client has only one gateway
+  s.send([3]);
+  await s.allInOrder();
+  s.received.fill(0);
+  for (let i = 0; i < 100; i++) s.send([2]);
+  for (const chains of [[3], [2, 3]]) s.send(chains);
+  await s.allInOrder();
+  s.send([2]);
+  await s.allInOrder();
+  assert.deepEqual(s.received, [100, 3]);
+});
+
 for (const code of ["chain_lagging", "overloaded", "unavailable"]) {
   test(`retries after ${code} keep a signer's order`, async (t) => {
     let paused = true;
