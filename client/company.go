@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +12,8 @@ import (
 // where its last bundle went, for as long as it sends bundles. Only speed depends on this.
 //
 // A bundle that has waited would go to the gateway that saves last, which is the busiest, and in time all busy signers would follow. So
-// if that one is crowded, the bundle waits for it too, and goes to the one that has least.
+// if that one is crowded when a signer first waits, its bundle waits for that too, and goes to the one that has least. Later waits move
+// nobody apart, since two busy signers that share bundles would then wait for each other at every one.
 //
 // All of this runs with the dispatcher's mutex held.
 
@@ -54,12 +56,13 @@ func (c *companies) noteSplit(r *request, f *fleet, now time.Duration) {
 			if first.link == nil || second.link == nil || first.link == second.link {
 				continue
 			}
-			if r.movesTo == nil {
-				r.movesTo = f.relief(first.link, r.chains, now)
+			if r.split = true; s.Signer != other.Signer {
+				continue
 			}
-			if s.Signer == other.Signer {
-				c.begin(s.Signer, first.link, now)
+			if r.movesTo == nil && now >= c.of[s.Signer].until {
+				r.movesTo = cmp.Or(f.relief(first.link, r.chains, now), f.relief(second.link, r.chains, now))
 			}
+			c.begin(s.Signer, first.link, now)
 		}
 	}
 }
@@ -81,7 +84,8 @@ func (c *companies) noteAttempt(r *request, f *fleet, now time.Duration) {
 	}
 	for s := range r.queues {
 		if kept := c.of[s.Signer]; now < kept.until {
-			if kept.at != r.link && f.relief(r.link, r.chains, now) == nil { // a bundle's other signer draws nobody into a crowd
+			// A bundle that has not waited draws nobody into a crowd.
+			if kept.at != r.link && (r.split || f.relief(r.link, r.chains, now) == nil) {
 				kept.at = r.link
 			}
 			c.begin(s.Signer, kept.at, now)

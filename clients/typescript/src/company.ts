@@ -3,7 +3,8 @@
 // went, for as long as it sends bundles. Only speed depends on this.
 //
 // A bundle that has waited would go to the gateway that saves last, which is the busiest, and in time all busy signers would follow. So
-// if that one is crowded, the bundle waits for it too, and goes to the one that has least.
+// if that one is crowded when a signer first waits, its bundle waits for that too, and goes to the one that has least. Later waits move
+// nobody apart, since two busy signers that share bundles would then wait for each other at every one.
 
 import type { Gateway } from "./gateways.js";
 
@@ -36,10 +37,10 @@ export class Companies {
     this.#of.set(signer, { at, until: now + companyForMs });
   }
 
-  /** Follows the start of a bundle's attempt. */
-  noteBundle(signer: string, at: Gateway): void {
+  /** Follows the start of a bundle's attempt. One that has not waited draws nobody into a crowd. */
+  noteBundle(signer: string, at: Gateway, hasWaited: boolean): void {
     const kept = this.gatewayOf(signer);
-    if (kept) this.begin(signer, isCrowded(at, kept) ? kept : at); // a bundle's other signer draws nobody into a crowd
+    if (kept) this.begin(signer, !hasWaited && isCrowded(at, kept) ? kept : at);
   }
 
   gatewayOf(signer: string): Gateway | undefined {

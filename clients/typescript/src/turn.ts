@@ -65,7 +65,9 @@ export class Turn {
   #refusal: HarborlineError | undefined;
   /** The chains on which it has been told that it is kept out. */
   #keptOutOn: string[] | undefined;
-  /** The gateways that had the requests just before it when it joined, if those were several. */
+  /** The requests just before it were at several gateways when it joined. */
+  #isSplit = false;
+  /** Those gateways, if that is the first such wait of one of its signers. */
   splitAmong: Gateway[] | undefined;
 
   constructor(
@@ -84,10 +86,12 @@ export class Turn {
       const at = before && turnOf(before).member.openAt().at(-1);
       return at ? { signer, at } : [];
     });
-    if (earlier.some(({ at }) => at !== earlier[0]?.at)) this.splitAmong = earlier.map(({ at }) => at);
+    const { companies } = this.sending.sender;
+    this.#isSplit = earlier.some(({ at }) => at !== earlier[0]?.at);
     for (const { signer, at } of earlier) {
-      if (earlier.some((other) => other.signer === signer && other.at !== at))
-        this.sending.sender.companies.begin(signer, at);
+      if (!earlier.some((other) => other.signer === signer && other.at !== at)) continue;
+      if (!companies.gatewayOf(signer)) this.splitAmong = earlier.map((other) => other.at);
+      companies.begin(signer, at);
     }
   }
 
@@ -199,7 +203,7 @@ export class Turn {
       const last = queue.lastOpen.get(gateway);
       if (!last || turnOf(last).#number < this.#number) queue.lastOpen.set(gateway, spot);
       if (this.#call.isUnsent) queue.sent++;
-      if (this.#spots.length > 1) this.sending.sender.companies.noteBundle(spot.signer, gateway);
+      if (this.#spots.length > 1) this.sending.sender.companies.noteBundle(spot.signer, gateway, this.#isSplit);
     }
     if (this.#call.isUnsent) this.sending.depart();
     this.#refusal = undefined;
