@@ -139,7 +139,6 @@ func (g *procsGovernor) adjust(used, delayed time.Duration) {
 	g.used, g.delayed = used, delayed
 	before := g.cores.peak
 	procs, load := float64(runtime.GOMAXPROCS(0)), g.cores.update(g.cores.total+wanted.Seconds())
-	xpLoad(load)
 	want := max(load/targetLoad, float64(g.least))
 	if load > fullLoad*procs || procs < float64(min(g.least, g.most)) || want < min(procs-1, 0.8*procs) {
 		if next := max(int(math.Ceil(want)), 1); min(next, g.most) != int(procs) || time.Since(g.mostAt) > limitEvery {

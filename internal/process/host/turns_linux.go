@@ -12,10 +12,6 @@ import (
 // that wakes goes ahead of those with longer turns, and its share of the processors stays the same. Linux heeds this from
 // 6.12 on, without privileges, and new threads inherit it.
 func PreferTurns(turn time.Duration) {
-	if xpR != 0 && turn > 0 && turn < time.Millisecond {
-		xpBase = 1
-		setNice(-xpR)
-	}
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
