@@ -92,6 +92,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [State on disk](state-on-disk.md)
 - [Calls in parallel](parallel-calls.md)
 - [A rush on one market](rush-on-one-market.md)
+- [Where the time goes in a rush](rush-at-the-limit.md)
 - [The return from a crash](return-from-a-crash.md)
 
 ## Gateways

@@ -123,4 +123,4 @@ Cut to 14 or 15 s, which also makes its ramp steeper, the rush gave these on lat
 
 Withdrawals cost it nothing that shows: no bundle aborted as `timeout` in their three runs. Trains take 1.5 more cores there.
 The exchange is no longer the only limit. Every stage has a tail, with a p99 of 250 ms in batching and 150 in storing. The busiest loop is busy for 0.6 of a run of which the rush is half, and in smaller runs that loop is a gateway's.
-A gateway's loop takes 20 to 30 µs a submission. By a profile on a crowded machine, reading its links is a third of that, writing them a fifth, and no other part over a tenth. That is where to look next.
+A gateway's loop takes 20 to 30 µs a submission. By a profile on a crowded machine, reading its links is a third of that, writing them a fifth, and no other part over a tenth. [A later study](rush-at-the-limit.md) found the exchange still the limit.

@@ -131,7 +131,7 @@ have chosen every next leader, so only a spoilt view counts, and the pauses afte
 ## What trains cost elsewhere
 
 - At full load 10.7% of reads' answers need a signature of their own, where under a tenth did. Reads are no longer asked ahead, so a question races the executor's sync.
-- A hot key is freed faster than the chain's pace of heavy calls lets them run. Of 200 large legs from 200 callers, about half are admitted and then abort as `busy`. With steady slots none does.
+- A hot key is freed faster than the chain's pace of heavy calls lets them run. Of 200 large legs from 200 callers, about half are admitted and then abort as `busy`. With steady slots none does. [Tickets now heed that pace](rush-at-the-limit.md#heavy-legs-at-a-hot-key).
 - A client that asks for provisional results often gets only the final ones, which overtake them.
 - A batch's life counts slots, and is about 3 s under load in place of 8. Repaying it would let one gateway that never stores its batch slow every slot. A gateway batches its submissions again when it ends.
 
