@@ -39,7 +39,7 @@ Below, times are from the phase's start, for the typical batch or block and for 
 | block checked | the proposal | 7 | 0.9, 2.5 | 1.4, 4.0 | 1.4, 4.0 | 42, 0, 0, 58 | the proposal | 41, 0, 0, 59 | sequencer 6, 30% |
 | votes, until final | the proposal | 7 | 3.7, 7.7 | 4.7, 9.5 | 4.7, 9.5 | 36, 10, 25, 29 | others' votes | 27, 13, 28, 32 | sequencer 6, 20% |
 | gateways see it | final | 4 | 1.1, 5.9 | 3.1, 10.3 | 3.1, 10.3 | 56, 30, 0, 14 | the slice | 55, 31, 0, 14 | gateway 2, 30% |
-| executors' results | final | 78 | 5.4, 9.8 | 7.1, 12.0 | 9.5, 19.0 | 25, 1, 40, 34 | the slice, and a core | 29, 1, 40, 30 | the exchange's standby, 7% |
+| executors' results | final | 78 | 5.4, 9.8 | 7.1, 12.0 | 9.5, 19.0 | 25, 1, 40, 34 | the slice, and a core | 29, 1, 40, 30 | one of the exchange's, 7% |
 
 | whole | from | nodes | half done | 90% done | all done | spent, % | waiting for | last, % | most often last |
 |---|---|---|---|---|---|---|---|---|---|
@@ -47,11 +47,11 @@ Below, times are from the phase's start, for the typical batch or block and for 
 | receipts | the seal | 12 | 5.1, 9.4 | 5.9, 11.4 | 6.4, 12.2 | 18, 2, 47, 32 | shards, and the other gateways' | 14, 4, 63, 18 | none stands out |
 | proposal | the seal | 1 | | | 4.1, 18.1 | 36, 13, 7, 44 | the last gateway, and the train before | | |
 | batches run ahead | the proposal | 48 | 2.8, 5.7 | 4.4, 8.9 | 6.3, 13.2 | 41, 2, 10, 48 | the slice, and a core | 48, 1, 7, 44 | the busiest card chain, 10% |
-| verdicts run ahead | their proposal | 2 | 1.0, 3.2 | 1.4, 6.0 | 1.6, 6.7 | 24, 1, 18, 57 | the slice | 46, 1, 8, 44 | the exchange's standby, 41% |
+| verdicts run ahead | their proposal | 2 | 1.0, 3.2 | 1.4, 6.0 | 1.6, 6.7 | 24, 1, 18, 57 | the slice | 46, 1, 8, 44 | one of the exchange's, 41% |
 | votes on verdicts | their proposal | 7 | 1.5, 11.7 | 3.4, 14.7 | 3.4, 14.7 | 34, 17, 33, 15 | proofs | 43, 24, 23, 11 | sequencer 5, 20% |
 | batches final | the proposal | 7 | 15.3, 23.0 | 16.7, 25.0 | 16.7, 25.0 | 30, 17, 12, 41 | 2.6 later blocks, and votes | 39, 21, 10, 30 | sequencer 6, 19% |
 | gateways see it | final | 4 | 1.2, 5.6 | 2.9, 10.4 | 2.9, 10.4 | 48, 29, 0, 23 | the slice | 40, 29, 0, 31 | gateway 1, 33% |
-| executors' results | final | 78 | 4.9, 8.7 | 6.8, 11.6 | 8.7, 21.6 | 22, 2, 39, 37 | the slice, and a core | 20, 0, 50, 30 | the exchange's standby, 6% |
+| executors' results | final | 78 | 4.9, 8.7 | 6.8, 11.6 | 8.7, 21.6 | 22, 2, 39, 37 | the slice, and a core | 20, 0, 50, 30 | one of the exchange's, 6% |
 
 **What it shows.**
 

@@ -21,6 +21,7 @@ const (
 	Sent                  // it has coded the batch
 	Stored                // a storage node has sent its receipt
 	Certified             // the gateway has a quorum of those
+	Heard                 // a sequencer has its announcement or its certificate
 	Ordered               // a leader has proposed the batch
 
 	ProposedBatches  // a leader has proposed a block with batches
@@ -29,6 +30,7 @@ const (
 	RanAhead         // an executor has run it on its fork
 	Voted            // a sequencer has sent its vote to notarize it
 	Final            // a sequencer has committed it
+	Reported         // an executor has sent its share of the verdicts
 	Answered         // an executor has its results ready to sign
 	Seen             // a gateway has its proof
 

@@ -74,6 +74,7 @@ var plans = []plan{
 	{name: "seal", waitsFor: "its turn", from: steps.Due, to: steps.Sent},
 	{name: "receipts", waitsFor: "shards, and other gateways' batches", from: steps.Sent, to: steps.Stored},
 	{name: "certificate", waitsFor: "receipts", from: steps.Sent, to: steps.Certified},
+	{name: "sequencers hear", waitsFor: "the announcement or the certificate", from: steps.Sent, to: steps.Heard},
 	{name: "proposal", waitsFor: "the last gateway, and the train before", from: steps.Sent, to: steps.Ordered},
 	{name: "batches backed", waitsFor: "the proposal", from: steps.ProposedBatches, to: steps.Backed},
 	{name: "batches run ahead", waitsFor: "the slice and pushes", from: steps.ProposedBatches, to: steps.RanAhead},
@@ -82,6 +83,7 @@ var plans = []plan{
 	{name: "votes on verdicts", waitsFor: "the proposal and proofs", from: steps.ProposedVerdicts, to: steps.Voted},
 	{name: "verdicts final", waitsFor: "later blocks and votes", from: steps.ProposedVerdicts, to: steps.Final},
 	{name: "gateways see the slot", waitsFor: "the slice", from: steps.Final, to: steps.Seen},
+	{name: "reports", waitsFor: "the slice", from: steps.Final, to: steps.Reported},
 	{name: "results of batches", waitsFor: "the slice", from: steps.Final, to: steps.Answered, only: steps.ProposedBatches},
 	{name: "results of verdicts", waitsFor: "the slice", from: steps.Final, to: steps.Answered, only: steps.ProposedVerdicts},
 }
