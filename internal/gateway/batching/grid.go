@@ -23,8 +23,15 @@ type reading struct {
 	at     time.Time
 }
 
+// A reading that waits for a busy loop is too low, and would make just that gateway seal late. So the highest counts, and sinks by
+// one part in sinkShare of the time, which covers the drift of clocks. One that is mostDelay lower is taken for a step of a clock.
+const sinkShare, mostDelay = 1000, 10 * time.Millisecond
+
 // setOffset leaves out the readings from before a moment.
 func (g *grid) setOffset(seat uint8, r reading, since time.Time, seats int) {
+	if last, ok := g.offsets[seat]; ok && last.offset-r.offset < mostDelay {
+		r.offset = max(r.offset, last.offset-r.at.Sub(last.at).Abs()/sinkShare)
+	}
 	g.offsets[seat] = r
 	all := make([]time.Duration, 0, wire.MaxMembers)
 	for seat := range uint8(seats) {
