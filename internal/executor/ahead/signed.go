@@ -69,9 +69,16 @@ func openSignedBlocks(cfg node.Config) (*signedBlocks, error) {
 
 // sendOutcomes sends a proposed block's outcomes once they are noted. Any that it leaves out come from the replica: those
 // of a slot with an entry of an earlier process, which the replica checks, and those that a slow or failing disk keeps back.
+//
+// Outcomes need no note if the program has had no say since a slot that is held to its digest already, by a report on this
+// branch or by the journal. The rules and the block then fix them, so a later process gives the same, or stops before this slot.
 func (r *Runner) sendOutcomes(out *resolve.Output, block sig.Hash) {
 	s := r.guard.signed
-	if _, unchecked := s.earlier[out.Slot]; !unchecked && len(out.Outcomes) > 0 && len(s.waiting) < maxWaitingNotes {
+	switch _, unchecked := s.earlier[out.Slot]; {
+	case unchecked || len(out.Outcomes) == 0:
+	case r.fork.called <= max(r.fork.chain.Confirmed(), min(r.final.Noted(), r.final.Ran())):
+		r.results.SendAhead(out, block)
+	case len(s.waiting) < maxWaitingNotes:
 		s.waiting = append(s.waiting, proposedOutcomes{out, block})
 		r.startNotes()
 	}
