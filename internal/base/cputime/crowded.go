@@ -12,6 +12,8 @@ const (
 	// Running ahead adds up to a quarter to a machine's load. So a machine has time to spare for it until that load reaches
 	// lacksSparePercent, and again from hasSparePercent down.
 	lacksSparePercent, hasSparePercent = 54, 44
+	// Running only deciding legs ahead adds a tenth. It has the slack for that up to lacksSlackPercent, and again from hasSlackPercent down.
+	lacksSlackPercent, hasSlackPercent = 72, 62
 	judgeEvery                         = 500 * time.Millisecond
 )
 
@@ -28,43 +30,52 @@ func (u usage) crowdedSince(before usage) bool {
 	return u.throttled > before.throttled || 100*busy >= crowdedPercent*(busy+idle)
 }
 
-// spareSince counts stolen time as used, since further wakeups would wait for the hypervisor too.
-func (u usage) spareSince(before usage, had bool) bool {
+// underSince reports whether the load has come under one share, or, if it was, has stayed under another. It counts stolen
+// time as used, since further wakeups would wait for the hypervisor too.
+func (u usage) underSince(before usage, was bool, comes, stays uint64) bool {
 	busy, idle, stolen := u.busy-before.busy, u.idle-min(before.idle, u.idle), u.stolen-min(before.stolen, u.stolen)
-	limit := uint64(hasSparePercent)
-	if had {
-		limit = lacksSparePercent
+	limit := comes
+	if was {
+		limit = stays
 	}
 	return u.throttled <= before.throttled && 100*(busy+stolen) < limit*(busy+idle)
+}
+
+// verdict is what the last stretch of time has shown.
+type verdict struct{ crowded, spare, slack bool }
+
+func (v verdict) after(before, now usage) verdict {
+	return verdict{
+		crowded: now.crowdedSince(before),
+		spare:   now.underSince(before, v.spare, hasSparePercent, lacksSparePercent),
+		slack:   now.underSince(before, v.slack, hasSlackPercent, lacksSlackPercent),
+	}
 }
 
 var machine struct {
 	sync.Mutex
 	usage
-	judgedAt       time.Time
-	crowded, spare bool
+	verdict
+	judgedAt time.Time
 }
 
 // Crowded reports whether the machine has lately been short of processor time. Where the system does not tell, it always is.
-func Crowded() bool {
-	crowded, _ := judge()
-	return crowded
-}
+func Crowded() bool { return judge().crowded }
 
 // Spare reports whether the machine has lately had processor time to spend on a shorter wait. Where the system does not
 // tell, it never has.
-func Spare() bool {
-	_, spare := judge()
-	return spare
-}
+func Spare() bool { return judge().spare }
 
-func judge() (crowded, spare bool) {
+// Slack is Spare for a little time.
+func Slack() bool { return judge().slack }
+
+func judge() verdict {
 	m := &machine
 	m.Lock()
 	defer m.Unlock()
 	if time.Since(m.judgedAt) >= judgeEvery {
 		now := readUsage()
-		m.usage, m.judgedAt, m.crowded, m.spare = now, time.Now(), now.crowdedSince(m.usage), now.spareSince(m.usage, m.spare)
+		m.usage, m.judgedAt, m.verdict = now, time.Now(), m.after(m.usage, now)
 	}
-	return m.crowded, m.spare
+	return m.verdict
 }

@@ -211,8 +211,8 @@ type Config struct {
 	LargeSlot int
 	// Crowded reports whether the machine has lately been short of processor time. It may be called on any goroutine.
 	Crowded func() bool
-	// Spare reports whether it has had some to spend on a shorter wait.
-	Spare func() bool
+	// Spare reports whether it has had much to spend on a shorter wait, and Slack whether it has had a little.
+	Spare, Slack func() bool
 	// Memory is the bytes that the process may use, or zero if that is not known.
 	Memory uint64
 	// StateMemory is how much of that an executor's state may keep. Zero stands for the usual share.

@@ -39,7 +39,7 @@ type RelayedShares struct{ ReportShares }
 
 // Listed returns the share as a list of one.
 func (s *ReportShare) Listed() *ReportShares {
-	warrant := Warrant{Covers: []Cover{{1, s.Endorsement.Index}}, Signature: s.Endorsement.Signature, MACs: s.MACs, Crowded: s.Crowded, Spare: s.Spare}
+	warrant := Warrant{Covers: []Cover{{1, s.Endorsement.Index}}, Signature: s.Endorsement.Signature, MACs: s.MACs, Crowded: s.Crowded, Spare: s.Spare, Slack: s.Slack}
 	return &ReportShares{Reports: []Report{s.Report}, Evidence: Evidence{[]Basis{s.Basis}, []Warrant{warrant}}, NoRelay: s.NoRelay}
 }
 

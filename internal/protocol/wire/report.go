@@ -95,6 +95,7 @@ type ReportShare struct {
 	NoRelay     bool     // every sequencer is being sent it, and another relays it
 	Crowded     bool     // the signer's machine is short of processor time, so a longer beat would relieve it
 	Spare       bool     // the signer can run every proposed block that a bundle waits for
+	Slack       bool     // it can run those that a deciding leg waits for
 }
 
 // Code implements codec.Value.
@@ -167,4 +168,5 @@ func (s *ReportShare) Code(c *codec.Coder) {
 	c.Bool(&s.NoRelay)
 	c.Bool(&s.Crowded)
 	c.Bool(&s.Spare)
+	c.Bool(&s.Slack)
 }

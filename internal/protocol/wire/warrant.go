@@ -17,6 +17,7 @@ type Warrant struct {
 	MACs      sig.MACs // of what is signed, for the sequencers
 	Crowded   bool     // as in ReportShare
 	Spare     bool     // likewise
+	Slack     bool     // likewise
 }
 
 // Cover is one report under a Warrant. It is zero if the report is absent.
@@ -61,4 +62,5 @@ func (w *Warrant) Code(c *codec.Coder) {
 	w.MACs.Code(c)
 	c.Bool(&w.Crowded)
 	c.Bool(&w.Spare)
+	c.Bool(&w.Slack)
 }

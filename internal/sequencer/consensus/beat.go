@@ -26,12 +26,12 @@ const (
 type crowding struct {
 	// balance is by how many the reports from crowded machines have outnumbered the others since the last train.
 	balance int
-	// spare is by how many the reports of executors with time to spare have lately outnumbered the others, within mostSpare.
-	spare  int
-	needed time.Duration
-	lag    lag
-	wishes [wire.MaxMembers]time.Duration // in each member's last block
-	agreed time.Duration                  // their median, which liars cannot move
+	// spare is by how many the reports of executors with time to spare have lately outnumbered the others, within mostSpare. So is slack.
+	spare, slack int
+	needed       time.Duration
+	lag          lag
+	wishes       [wire.MaxMembers]time.Duration // in each member's last block
+	agreed       time.Duration                  // their median, which liars cannot move
 }
 
 // hear counts reports and not machines, so that a few crowded ones cannot slow all others by the chains that they share.
@@ -41,6 +41,7 @@ func (c *crowding) hear(e *wire.Evidence) {
 		reports := len(w.Covers) - len(w.Absent)
 		c.balance += signed(w.Crowded, reports)
 		c.spare = min(max(c.spare+signed(w.Spare, reports), -mostSpare), mostSpare)
+		c.slack = min(max(c.slack+signed(w.Slack, reports), -mostSpare), mostSpare)
 	}
 }
 
@@ -51,11 +52,24 @@ func signed(positive bool, n int) int {
 	return -n
 }
 
-// thrifty reports whether most executors have no time to run each block twice. Far apart, they do so anyway.
-func (p *pacemaker) thrifty() bool { return p.crowding.spare < 0 && !p.wide() }
+// thrifty reports whether most executors have no time to run any block twice. Far apart, they do so anyway.
+func (p *pacemaker) thrifty() bool { return p.crowding.slack < 0 && !p.wide() }
 
-// SignsAhead reports whether executors have the time to sign the outcomes of bundles before their block is final.
-func (e *Engine) SignsAhead() bool { return !e.pace.thrifty() && !e.pace.loaded() }
+// lean reports whether they have the time only for blocks of verdicts, which are small.
+func (p *pacemaker) lean() bool {
+	return p.crowding.spare < 0 && p.loaded() && !p.thrifty() && !p.wide()
+}
+
+// SignsAhead reports whether executors should now sign the outcomes of the bundles that a branch ends. Under load, each wakes
+// once for that, as the train's vote begins.
+func (e *Engine) SignsAhead(branch []Backed) bool {
+	p := &e.pace
+	if p.thrifty() || !p.loaded() || len(branch) == 0 {
+		return !p.thrifty()
+	}
+	hasBatches := func(b Backed) bool { return len(b.Block.Body.Batches) > 0 }
+	return !branch[len(branch)-1].More && (!p.lean() || !slices.ContainsFunc(branch, hasBatches))
+}
 
 // committed takes each slot.
 func (p *pacemaker) committed(c, parent *candidate) {
@@ -66,13 +80,16 @@ func (p *pacemaker) committed(c, parent *candidate) {
 		return
 	}
 	var took time.Duration
+	interval := p.cfg.Network.Params.SlotInterval()
 	if !p.wide() && (p.crowding.balance > 0 || p.cfg.Crowded()) {
 		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; p.thrifty() {
 			took *= finalsPerReport
 		}
-		took = min(took, wire.MaxStretch*p.cfg.Network.Params.SlotInterval())
 	}
-	p.crowding.needed += (took - p.crowding.needed) / wishTrains
+	if p.lean() && parent.place > 0 { // the train before should fit in a beat, or its verdicts and the next batches hold each other up
+		took = max(took, min(parent.seen.Sub(parent.began)*9/8, interval*3/2))
+	}
+	p.crowding.needed += (min(took, wire.MaxStretch*interval) - p.crowding.needed) / wishTrains
 	p.crowding.balance = 0
 }
 

@@ -12,6 +12,13 @@ import (
 // Blocks follow events. Gateways seal together once a beat, and a block leaves when their batches have come. The next leaves
 // when the verdicts on those have come, and a third with the decisions that the verdicts allow. That is a train. Each wait is
 // bounded, and whatever misses its block calls for another.
+//
+// Under load a block with batches has a vote of its own, so transactions wait for no verdict. What runs ahead of the votes
+// depends on the processor time that executors have to spare (beat.go):
+//
+//   - In a whole train, every chain runs each block that a bundle waits for.
+//   - In a lean one, batches run only once they are final. Chains run just the blocks of verdicts ahead.
+//   - A thrifty one is a single block, whose verdicts go with the next beat's batches.
 const (
 	// maxTrain leaves room for one late verdict.
 	maxTrain = 4
@@ -42,7 +49,7 @@ func (e *Engine) Answered(chain wire.ChainID, slot wire.Slot) {
 		return
 	}
 	for c := e.blocks[e.backed]; c != nil && c.entry != nil; c = e.blocks[c.block.Header.Parent] {
-		if c.state.Slot == slot && e.cfg.Now().Sub(c.seen) < e.pace.verdictTime() {
+		if c.state.Slot == slot && e.cfg.Now().Sub(c.seen) < e.pace.answerTime(c, chain) {
 			delete(e.pace.trains.misses, chain)
 		}
 	}
@@ -58,6 +65,20 @@ func (p *pacemaker) gatherTime() time.Duration { return p.beat() * 3 / 8 }
 func (p *pacemaker) verdictTime() time.Duration {
 	return p.interval()*3/8 + p.leaders.reach
 }
+
+// answerTime is how long the next block waits for a chain's verdicts on a block.
+func (p *pacemaker) answerTime(c *candidate, chain wire.ChainID) time.Duration {
+	if slices.Contains(c.train.Ahead, chain) {
+		return p.verdictTime()
+	}
+	return p.interval() + p.leaders.reach
+}
+
+// opensTrain reports whether a block begins a train under load.
+func (p *pacemaker) opensTrain(c *candidate) bool { return p.loaded() && len(c.block.Body.Batches) > 0 }
+
+// awaitsFinal reports whether the block after this one waits for the chains that run it only when it is final.
+func (p *pacemaker) awaitsFinal(c *candidate) bool { return p.lean() && p.opensTrain(c) }
 
 // endsTrain is when a voter stops waiting for the block that was to follow another.
 func (p *pacemaker) endsTrain(last *candidate) time.Time {
@@ -80,10 +101,10 @@ func (p *pacemaker) loaded() bool { return p.beat() >= p.interval() }
 // owes reports whether the block after parent still lacks a verdict that a chain is about to give.
 func (p *pacemaker) owes(parent *candidate, chain wire.ChainID) bool {
 	wanted := parent.state.Slot
-	if !slices.Contains(parent.train.Ahead, chain) {
-		wanted = min(wanted, parent.state.LastSlice(chain), parent.state.LastReport(chain)+1)
-	} else if p.trains.misses[chain] >= maxMisses {
+	if p.trains.misses[chain] >= maxMisses {
 		return false
+	} else if !slices.Contains(parent.train.Ahead, chain) {
+		wanted = min(wanted, parent.state.LastSlice(chain), parent.state.LastReport(chain)+1)
 	} else if word := p.trains.ran[chain]; word.Slot == wanted {
 		wanted = min(wanted, word.Reported)
 	}
@@ -138,13 +159,18 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 		r.batched = time.Time{}
 	}
 	first := r.batched
-	if (p.thrifty() || p.wide()) && p.loaded() && has { // a batch that has missed its beat goes with the next
+	if p.loaded() && has { // a batch that has missed its beat goes with the next
 		first = latest(first, p.trains.supplied.Add(p.beat()*3/4))
 	}
 	switch thrifty := p.thrifty() && p.loaded(); {
 	case train.More:
 		wait(leads && p.lacks(parent, train.Voting, true), parent.seen.Add(p.verdictTime()))
-		if c.verdicts = p.loaded() && !thrifty; !thrifty {
+		if !thrifty {
+			if p.awaitsFinal(parent) {
+				wait(leads && p.lacks(parent, train.Voting, false), parent.seen.Add(p.interval()+p.leaders.reach))
+			}
+			// The next beat's batches wait for a slow train, but no longer than they would for each other.
+			c.verdicts = p.loaded() && (!has || now.Before(first.Add(p.gatherTime())))
 			return c
 		} else if first.IsZero() {
 			wait(expected, parent.seen.Add(p.interval()))
@@ -177,7 +203,7 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	late := parent.state.View+1 != c.block.Header.View
 	for _, chain := range parent.train.Voting {
 		if ahead := slices.Contains(parent.train.Ahead, chain); parent.train.More && p.owes(parent, chain) {
-			if ahead {
+			if ahead || p.awaitsFinal(parent) {
 				late = late || !p.loaded()
 				p.trains.misses[chain]++
 			}
@@ -186,13 +212,15 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	}
 	train.Voting = wire.WithChains(train.Voting, last...)
 	missing := func(chain wire.ChainID) bool { return p.trains.misses[chain] >= maxMisses }
-	if p.thrifty() { // only so that they can show that they are back
-		train.Ahead = slices.DeleteFunc(slices.Clone(train.Deciding), func(chain wire.ChainID) bool { return !missing(chain) })
-	} else {
+	switch {
+	case p.thrifty(), p.awaitsFinal(c):
+	case p.lean():
+		train.Ahead = last
+	default:
 		train.Ahead = wire.WithChains(slices.Clone(train.Voting), train.Deciding...)
 	}
 	follows := slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
-		return !missing(chain) && slices.Contains(train.Ahead, chain)
+		return !missing(chain) && (slices.Contains(train.Ahead, chain) || p.awaitsFinal(c))
 	})
 	train.More = follows && !late && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
 		!p.scarce(c.state) && p.goesOn(c)
@@ -201,8 +229,8 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 
 // follow takes a block that this node proposes or backs, and returns the chains whose verdict is now a bundle's last.
 func (p *pacemaker) follow(c, parent *candidate, proposal *wire.Proposal) (last []wire.ChainID) {
-	if c.train, c.place = proposal.Train, 0; parent.train.More {
-		c.place = parent.place + 1
+	if c.train, c.place, c.began = proposal.Train, 0, c.seen; parent.train.More && !p.opensTrain(c) {
+		c.place, c.began = parent.place+1, parent.began
 	}
 	known := func(chains []wire.ChainID) []wire.ChainID {
 		chains = slices.DeleteFunc(slices.Clone(chains), func(chain wire.ChainID) bool { return !parent.state.Registry().HasChain(chain) })

@@ -41,6 +41,7 @@ type Node struct {
 	Jump     time.Duration // added to its wall clock alone, as when that is set
 	WorkTime time.Duration // if set, takes the place of the world's
 	Busy     bool          // it has no processor time to spare, as its core is told
+	Occupied bool          // it has only a little
 	Crowded  bool          // as its core is told; it is no slower for it
 	Isolated bool          // no message leaves or reaches it
 	// Bandwidth limits the bytes a second that reach it, unless it is zero. Received counts them.
@@ -98,7 +99,8 @@ func (n *Node) Start() error {
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
 		Archiving: n.Archiving, LostSlots: n.LostSlots, Zone: n.Zone, Log: n.logger(), Metrics: n.Metrics,
-		Crowded: func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy },
+		Crowded: func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy && !n.Occupied },
+		Slack: func() bool { return !n.Crowded && !n.Busy },
 	})
 	if l.over() {
 		return n.Err
