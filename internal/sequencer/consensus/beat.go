@@ -90,7 +90,7 @@ func (p *pacemaker) committed(c, parent *candidate) {
 		took = max(took, min(parent.seen.Sub(parent.began)*9/8, interval*3/2))
 	}
 	p.crowding.needed += (min(took, wire.MaxStretch*interval) - p.crowding.needed) / wishTrains
-	p.crowding.balance = 0
+	p.crowding.balance = min(max(p.crowding.balance, -1), 1) // a train without reports says nothing new
 }
 
 // wish is the interval that this node thinks the machines need.
