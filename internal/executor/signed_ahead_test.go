@@ -1,12 +1,16 @@
 package executor_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor"
+	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
 )
@@ -90,4 +94,62 @@ func TestABlockIsNotSignedAheadUnderAnAmendmentThatItLacks(t *testing.T) {
 	w.Run(200 * time.Millisecond)
 	require.EqualValues(t, 2, w.metric(w.n, "ahead_forks_total"))
 	require.Len(t, w.signedAhead(), 1)
+}
+
+// resolveAhead shows the primary a block with some submissions, and then one with their verdicts. It hears of neither as final.
+func (w *shownWorld) resolveAhead(submissions ...*wire.Submission) (wroteNote bool) {
+	w.submit(0, submissions...)
+	w.Run(10 * time.Millisecond)
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, final := m.(*wire.ProvenSlice); final && to == w.n {
+			return nil
+		}
+		return m
+	}
+	var notes []byte
+	for range 2 {
+		notes, w.heard = slices.Clone(w.n.Disk.ReadFile(sim.Dir+"/signed-ahead")), nil
+		w.log.cut()
+		w.show(w.log.slots[w.log.head()-1][1])
+	}
+	require.Len(w.t, w.signedAhead(), 1)
+	return !bytes.Equal(notes, w.n.Disk.ReadFile(sim.Dir+"/signed-ahead"))
+}
+
+func TestAReportHoldsChangedCodeToOutcomesThatWereSignedAheadWithoutANote(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t)
+	require.False(t, w.resolveAhead(w.sign("pay", payment{To: bonusAccount, Amount: 1}, 1, 2)))
+	signed := w.signedAhead()[0].Slot
+
+	w.n.Crash()
+	w.Filter, w.log.halted, w.heard, w.apps[w.n.ID] = nil, false, nil, coinsWithBonusFor(bonusAccount)
+	require.NoError(t, w.n.Start())
+	w.Run(time.Second)
+	require.ErrorIs(t, w.n.Err, resolve.ErrDiverged)
+	for _, h := range w.heard {
+		if r, ok := h.m.(*wire.Results); ok && h.from == w.n.ID {
+			require.Less(t, r.Attestation.Slot, signed)
+		}
+	}
+}
+
+func TestACallThatRunsWithTheVerdictsIsNotedBeforeItIsSignedAhead(t *testing.T) {
+	t.Parallel()
+	w := newShownWorld(t)
+	credit, waits := payment{To: bonusAccount, Amount: 1}, payment{From: bonusAccount, Amount: 1}
+	require.True(t, w.resolveAhead(w.sign("pay", credit, 1, 2), w.sign("pay", waits, 1)))
+}
+
+// bonusAccount is one that no other payment names.
+const bonusAccount = 2 * accounts
+
+// coinsWithBonusFor differs from coins(0) only for one account.
+func coinsWithBonusFor(account uint32) *app.Application {
+	return coinsPaying(1000, func(p payment) uint64 {
+		if p.To == account {
+			return p.Amount + 1
+		}
+		return p.Amount
+	})
 }

@@ -39,6 +39,10 @@ type payment struct {
 func coins(bonus uint64) *app.Application { return coinsFrom(1000, bonus) }
 
 func coinsFrom(balance, bonus uint64) *app.Application {
+	return coinsPaying(balance, func(p payment) uint64 { return p.Amount + bonus })
+}
+
+func coinsPaying(balance uint64, paid func(payment) uint64) *app.Application {
 	a := app.New("coins", 1)
 	a.Genesis(func(ctx *app.Context, _ []byte) error {
 		for account := range uint32(accounts) {
@@ -52,7 +56,7 @@ func coinsFrom(balance, bonus uint64) *app.Application {
 		if err := balances.Take(ctx, p.From, p.Amount); err != nil {
 			return app.None{}, err
 		}
-		return app.None{}, balances.Add(ctx, p.To, p.Amount+bonus)
+		return app.None{}, balances.Add(ctx, p.To, paid(p))
 	})
 	app.Call(a, "panic", "", func(*app.Context, payment) (app.None, error) { panic("on purpose") })
 	app.Call(a, "shout", "", func(ctx *app.Context, _ payment) (app.None, error) {

@@ -105,6 +105,56 @@ func TestAThriftyTrainTakesNoHintsAndRunsNothingTwice(t *testing.T) {
 	}
 }
 
+// underLoad sends bundles with a deciding leg until the trains have settled, and returns the blocks and votes of further ones.
+func (w *world) underLoad() (l *trainLog, beats int) {
+	w.loadFully()
+	var began time.Duration
+	for _, count := range []int{150, 200} {
+		l, began = w.logTrains(), w.Elapsed()
+		var attempts []*attempt
+		for ; len(attempts) < count; w.Run(7 * time.Millisecond) {
+			attempts = append(attempts, w.sendDecided())
+		}
+		w.commits(time.Second, attempts...)
+	}
+	return l, int((w.Elapsed() - began) / w.Network.Params.SlotInterval())
+}
+
+func TestALeanTrainRunsOnlyVerdictsAhead(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	for _, n := range w.Nodes() {
+		n.Occupied = true
+	}
+	l, beats := w.underLoad()
+	deciding := 0
+	for view, p := range l.blocks {
+		if len(p.Block.Body.Batches) > 0 {
+			require.Empty(t, p.Train.Ahead)
+		} else if p.Train.More {
+			deciding++
+			require.Equal(t, []wire.ChainID{2}, p.Train.Ahead)
+			require.Zero(t, l.voted[view], "the decisions follow under the same vote")
+		}
+	}
+	require.Greater(t, deciding, beats*3/4)
+}
+
+func TestATrainThatOutlastsItsBeatHoldsUpNoTransaction(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	w.Conditions.Delay, w.WorkTime = 2*time.Millisecond, time.Millisecond
+	l, beats := w.underLoad()
+	opening := 0
+	for view, p := range l.blocks {
+		if len(p.Block.Body.Batches) > 0 && l.blocks[view+maxTrain] != nil {
+			opening++
+			require.NotZero(t, l.voted[view], "a block with batches has its own vote")
+		}
+	}
+	require.Greater(t, opening, beats*3/4, "nearly every beat's batches have their own block")
+}
+
+const maxTrain = 4
+
 // The second gateway's announcements are false: it never stores their batches.
 func TestFalseHintsCostAShareOfTimeThatShrinks(t *testing.T) {
 	w := newWorld(t, shippedSlots)
