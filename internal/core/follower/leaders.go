@@ -49,8 +49,11 @@ func (f *Follower) Leader() wire.NodeID {
 	return f.Source()
 }
 
-// Awaiting is the leader after the last hint.
+// Awaiting is the leader after the last hint, or else after the last train.
 func (f *Follower) Awaiting() wire.NodeID {
+	if next := f.inTurn(1); len(f.shown) == 0 && len(next) > 0 {
+		return next[0]
+	}
 	return f.sequencer(int(f.next) % f.cfg.Network.Sequencers().Size())
 }
 

@@ -2,6 +2,7 @@
 package run
 
 import (
+	"slices"
 	"cmp"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Slot struct {
 	Happened time.Time
 	// Fresh says that gateways may still be waiting to hear of it unasked.
 	Fresh bool
+	// HasLegs says that a batch has brought a leg of a bundle that does not decide it.
+	HasLegs bool
 	// Watchers are the gateways that have asked for its outcomes, by the index of an outcome.
 	Watchers map[uint32]wire.MemberSet
 	// Block is the hash of its block, or for a timer's slot that of the next one that was delivered.
@@ -279,6 +282,9 @@ func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 }
 
 func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int) (err error) {
+	s.HasLegs = slices.ContainsFunc(in.Batches, func(b resolve.Batch) bool {
+		return slices.ContainsFunc(b.Entries, func(e resolve.Entry) bool { return len(e.Header.Legs) > 1 && e.Header.Decider != cfg.Self.Chain })
+	})
 	if s.Output, s.Changes, s.effort, err = on.Step(in, bytes); err == nil {
 		s.charges = chargesOf(cfg, on.Chain, &in, s.Output)
 	}

@@ -22,7 +22,7 @@ type Train struct {
 	More bool
 }
 
-// Ran answers a ProposedSlice that is Awaited, and that has given no report.
+// Ran answers a slot that has given no report, though it was Awaited as a ProposedSlice, or is final and has a bundle's leg.
 type Ran struct {
 	Slot     Slot
 	Reported Slot // of the sender's newest report

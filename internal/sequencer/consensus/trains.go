@@ -74,6 +74,9 @@ func (p *pacemaker) answerTime(c *candidate, chain wire.ChainID) time.Duration {
 	return p.interval() + p.leaders.reach
 }
 
+// hinted reports whether the sequencers are near each other, and propose batches while those are being stored.
+func (p *pacemaker) hinted() bool { return !p.thrifty() && !p.wide() }
+
 // opensTrain reports whether a block begins a train under load.
 func (p *pacemaker) opensTrain(c *candidate) bool { return p.loaded() && len(c.block.Body.Batches) > 0 }
 
@@ -101,20 +104,24 @@ func (p *pacemaker) loaded() bool { return p.beat() >= p.interval() }
 // owes reports whether the block after parent still lacks a verdict that a chain is about to give.
 func (p *pacemaker) owes(parent *candidate, chain wire.ChainID) bool {
 	wanted := parent.state.Slot
-	if p.trains.misses[chain] >= maxMisses {
-		return false
-	} else if !slices.Contains(parent.train.Ahead, chain) {
-		wanted = min(wanted, parent.state.LastSlice(chain), parent.state.LastReport(chain)+1)
+	if !slices.Contains(parent.train.Ahead, chain) {
+		wanted = min(wanted, parent.state.LastSlice(chain))
+		if word := p.trains.ran[chain]; word.Slot >= wanted {
+			wanted = min(wanted, word.Reported)
+		}
+		wanted = min(wanted, parent.state.LastReport(chain)+1)
 	} else if word := p.trains.ran[chain]; word.Slot == wanted {
 		wanted = min(wanted, word.Reported)
 	}
 	return p.pool.Reported(parent.state, chain) < wanted
 }
 
+func (p *pacemaker) missing(chain wire.ChainID) bool { return p.trains.misses[chain] >= maxMisses }
+
 // lacks reports whether any of some chains owes such a verdict, among those that run ahead or among the others.
 func (p *pacemaker) lacks(parent *candidate, chains []wire.ChainID, ahead bool) bool {
 	return slices.ContainsFunc(chains, func(chain wire.ChainID) bool {
-		return slices.Contains(parent.train.Ahead, chain) == ahead && p.owes(parent, chain)
+		return slices.Contains(parent.train.Ahead, chain) == ahead && !p.missing(chain) && p.owes(parent, chain)
 	})
 }
 
@@ -159,8 +166,12 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 		r.batched = time.Time{}
 	}
 	first := r.batched
-	if p.loaded() && has { // a batch that has missed its beat goes with the next
-		first = latest(first, p.trains.supplied.Add(p.beat()*3/4))
+	// A batch that has missed its beat goes with the next. If every gateway's is here, a block that was late delays them less.
+	if rest := p.beat() * 3 / 4; p.loaded() && has {
+		if !expected && p.hinted() {
+			rest = p.beat() / 2
+		}
+		first = latest(first, p.trains.supplied.Add(rest))
 	}
 	switch thrifty := p.thrifty() && p.loaded(); {
 	case train.More:
@@ -185,6 +196,9 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 	}
 	c.by = latest(c.by, first)
 	wait(expected || (leads && p.loaded() && p.lacks(parent, train.Voting, false)), first.Add(p.gatherTime()))
+	if p.hinted() && p.loaded() { // the vote could not have left sooner than the certificates anyway
+		wait(expected, first.Add(p.gatherTime()+p.beat()/4))
+	}
 	return c
 }
 
@@ -203,15 +217,15 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	late := parent.state.View+1 != c.block.Header.View
 	for _, chain := range parent.train.Voting {
 		if ahead := slices.Contains(parent.train.Ahead, chain); parent.train.More && p.owes(parent, chain) {
-			if ahead || p.awaitsFinal(parent) {
+			if (ahead || p.awaitsFinal(parent)) && !p.missing(chain) {
 				late = late || !p.loaded()
 				p.trains.misses[chain]++
 			}
 			train.Voting = wire.WithChains(train.Voting, chain)
 		}
 	}
+	p.expectLate(parent, train)
 	train.Voting = wire.WithChains(train.Voting, last...)
-	missing := func(chain wire.ChainID) bool { return p.trains.misses[chain] >= maxMisses }
 	switch {
 	case p.thrifty(), p.awaitsFinal(c):
 	case p.lean():
@@ -220,11 +234,20 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 		train.Ahead = wire.WithChains(slices.Clone(train.Voting), train.Deciding...)
 	}
 	follows := slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
-		return !missing(chain) && (slices.Contains(train.Ahead, chain) || p.awaitsFinal(c))
+		return !p.missing(chain) && (slices.Contains(train.Ahead, chain) || p.awaitsFinal(c))
 	})
 	train.More = follows && !late && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
 		!p.scarce(c.state) && p.goesOn(c)
 	c.train = *train
+}
+
+// expectLate notes the chains that a train still waits for. A chain whose legs were only copies has said so by then.
+func (p *pacemaker) expectLate(parent *candidate, next *wire.Train) {
+	if parent.train.More {
+		p.trains.bundles.Expect(parent.state, slices.DeleteFunc(slices.Clone(next.Voting), func(chain wire.ChainID) bool {
+			return !slices.Contains(parent.train.Voting, chain)
+		}))
+	}
 }
 
 // follow takes a block that this node proposes or backs, and returns the chains whose verdict is now a bundle's last.
@@ -242,7 +265,9 @@ func (p *pacemaker) follow(c, parent *candidate, proposal *wire.Proposal) (last 
 		Ahead: known(c.train.Ahead), More: c.train.More && c.place+1 < maxTrain,
 	}
 	c.ends, last = p.trains.bundles.Observe(parent.state, c.block)
-	p.trains.bundles.Expect(c.state, c.train.Voting)
+	if p.expectLate(parent, &c.train); !c.train.More {
+		p.trains.bundles.Expect(c.state, c.train.Voting)
+	}
 	p.crowding.hear(&proposal.Evidence)
 	if t, batches := &p.trains, c.block.Body.Batches; len(batches) > 0 {
 		t.supply, t.supplied = [...]wire.MemberSet{{}, t.supply[0], t.supply[1]}, p.cfg.Now()
