@@ -14,7 +14,7 @@ import (
 // the clocks, and the way there. There is one for each seat that has led, and the median counts, which liars cannot move.
 // Far apart the lead lasts, so only those who have led lately count. A liar can then cost a gateway up to a beat.
 type grid struct {
-	offsets map[uint8]reading
+	offsets map[uint8]readings
 	offset  time.Duration
 }
 
@@ -23,20 +23,22 @@ type reading struct {
 	at     time.Time
 }
 
-// A reading that waits for a busy loop is too low, and would make just that gateway seal late. So the highest counts, and sinks by
-// one part in sinkShare of the time, which covers the drift of clocks. One that is mostDelay lower is taken for a step of a clock.
-const sinkShare, mostDelay = 1000, 10 * time.Millisecond
+// readings are a seat's newest. One that has waited for a busy loop is too low, and would make just that gateway seal late. So the highest counts.
+type readings struct {
+	last []time.Duration
+	at   time.Time
+}
+
+const keptReadings = 3
 
 // setOffset leaves out the readings from before a moment.
 func (g *grid) setOffset(seat uint8, r reading, since time.Time, seats int) {
-	if last, ok := g.offsets[seat]; ok && last.offset-r.offset < mostDelay {
-		r.offset = max(r.offset, last.offset-r.at.Sub(last.at).Abs()/sinkShare)
-	}
-	g.offsets[seat] = r
+	last := g.offsets[seat].last
+	g.offsets[seat] = readings{append(last[max(len(last)+1-keptReadings, 0):], r.offset), r.at}
 	all := make([]time.Duration, 0, wire.MaxMembers)
 	for seat := range uint8(seats) {
 		if r, ok := g.offsets[seat]; ok && !r.at.Before(since) {
-			all = append(all, r.offset)
+			all = append(all, slices.Max(r.last))
 		}
 	}
 	if len(all) > 0 {
