@@ -28,7 +28,10 @@ func (w *world) logTrains() *trainLog {
 		case *wire.Proposal:
 			l.blocks[m.Block.Header.View] = m
 		case *wire.RelayedShares:
-			l.relayed++
+			// An earlier bundle's heartbeat may miss its leader.
+			if slices.ContainsFunc(m.Reports, func(r wire.Report) bool { return len(r.Verdicts) > 0 }) {
+				l.relayed++
+			}
 		case *wire.Vote:
 			if view := m.Ballot.View; m.Ballot.Kind == wire.Nullify {
 				l.nullified[view] = true
