@@ -9,12 +9,13 @@ const (
 	// A machine is crowded from crowdedPercent on. Work comes in a burst for each slot, and two processors often share a core, so
 	// work already waits at that load.
 	crowdedPercent = 60
-	// Running ahead adds up to a quarter to a machine's load. So a machine has time to spare for it until that load reaches
-	// lacksSparePercent, and again from hasSparePercent down.
-	lacksSparePercent, hasSparePercent = 54, 44
-	// Running only deciding legs ahead adds a tenth. It has the slack for that up to lacksSlackPercent, and again from hasSlackPercent down.
-	lacksSlackPercent, hasSlackPercent = 72, 62
-	judgeEvery                         = 500 * time.Millisecond
+	// Running verdicts ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
+	// machine has the slack for it until its load reaches lacksSlackPercent, and again from hasSlackPercent down.
+	lacksSlackPercent, hasSlackPercent = 54, 44
+	// Running batches ahead too gains only if all executors find a processor at once.
+	lacksSparePercent, hasSparePercent = 38, 30
+	// A machine that runs ahead glances at its load in between, so that a rush ends that soon.
+	judgeEvery, glanceEvery = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // usage is how the processors that the process may use have been used so far, by anyone. Time that a hypervisor took counts
@@ -52,30 +53,41 @@ func (v verdict) after(before, now usage) verdict {
 	}
 }
 
+// judge keeps a verdict up to date.
+type judge struct {
+	verdict
+	usage               usage // at judgedAt
+	judgedAt, glancedAt time.Time
+}
+
+func (j *judge) at(now time.Time, read func() usage) verdict {
+	due := now.Sub(j.judgedAt) >= judgeEvery
+	if due || (j.slack && now.Sub(j.glancedAt) >= glanceEvery) {
+		j.glancedAt = now
+		if u := read(); due || u.crowdedSince(j.usage) {
+			j.usage, j.judgedAt, j.verdict = u, now, j.after(j.usage, u)
+		}
+	}
+	return j.verdict
+}
+
 var machine struct {
 	sync.Mutex
-	usage
-	verdict
-	judgedAt time.Time
+	judge
+}
+
+func lately() verdict {
+	machine.Lock()
+	defer machine.Unlock()
+	return machine.at(time.Now(), readUsage)
 }
 
 // Crowded reports whether the machine has lately been short of processor time. Where the system does not tell, it always is.
-func Crowded() bool { return judge().crowded }
+func Crowded() bool { return lately().crowded }
 
-// Spare reports whether the machine has lately had processor time to spend on a shorter wait. Where the system does not
+// Spare reports whether the machine has lately had much processor time to spend on a shorter wait. Where the system does not
 // tell, it never has.
-func Spare() bool { return judge().spare }
+func Spare() bool { return lately().spare }
 
 // Slack is Spare for a little time.
-func Slack() bool { return judge().slack }
-
-func judge() verdict {
-	m := &machine
-	m.Lock()
-	defer m.Unlock()
-	if time.Since(m.judgedAt) >= judgeEvery {
-		now := readUsage()
-		m.usage, m.judgedAt, m.verdict = now, time.Now(), m.after(m.usage, now)
-	}
-	return m.verdict
-}
+func Slack() bool { return lately().slack }

@@ -66,7 +66,7 @@ func (p *pace) take(s *slot, now time.Time) {
 	case s.happened.After(p.through):
 		if p.speed == 0 || p.cfg.Crowded() {
 			p.speed = leastSpeed
-		} else if p.cfg.Spare() {
+		} else if p.cfg.Slack() {
 			p.speed = min(p.speed*speedUp, mostSpeed)
 		}
 		p.through, p.next = s.happened.Add(time.Duration(p.speed*float64(paceStep))), now.Add(paceStep)

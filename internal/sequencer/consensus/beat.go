@@ -80,16 +80,13 @@ func (p *pacemaker) committed(c, parent *candidate) {
 		return
 	}
 	var took time.Duration
-	interval := p.cfg.Network.Params.SlotInterval()
 	if !p.wide() && (p.crowding.balance > 0 || p.cfg.Crowded()) {
 		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; p.thrifty() {
 			took *= finalsPerReport
 		}
+		took = min(took, wire.MaxStretch*p.cfg.Network.Params.SlotInterval())
 	}
-	if p.lean() && parent.place > 0 { // the train before should fit in a beat, or its verdicts and the next batches hold each other up
-		took = max(took, min(parent.seen.Sub(parent.began)*9/8, interval*3/2))
-	}
-	p.crowding.needed += (min(took, wire.MaxStretch*interval) - p.crowding.needed) / wishTrains
+	p.crowding.needed += (took - p.crowding.needed) / wishTrains
 	p.crowding.balance = min(max(p.crowding.balance, -1), 1) // a train without reports says nothing new
 }
 

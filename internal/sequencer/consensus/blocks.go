@@ -33,7 +33,6 @@ type candidate struct {
 	// These are set once this node has proposed the block, or found it fit.
 	train wire.Train
 	place int            // how many blocks of its train come before it
-	began time.Time      // when the first of them was seen
 	ends  []wire.ChainID // the chains of the bundles that it ends
 }
 

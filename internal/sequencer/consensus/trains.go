@@ -252,8 +252,8 @@ func (p *pacemaker) expectLate(parent *candidate, next *wire.Train) {
 
 // follow takes a block that this node proposes or backs, and returns the chains whose verdict is now a bundle's last.
 func (p *pacemaker) follow(c, parent *candidate, proposal *wire.Proposal) (last []wire.ChainID) {
-	if c.train, c.place, c.began = proposal.Train, 0, c.seen; parent.train.More && !p.opensTrain(c) {
-		c.place, c.began = parent.place+1, parent.began
+	if c.train, c.place = proposal.Train, 0; parent.train.More && !p.opensTrain(c) {
+		c.place = parent.place + 1
 	}
 	known := func(chains []wire.ChainID) []wire.ChainID {
 		chains = slices.DeleteFunc(slices.Clone(chains), func(chain wire.ChainID) bool { return !parent.state.Registry().HasChain(chain) })
