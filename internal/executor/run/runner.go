@@ -2,10 +2,10 @@
 package run
 
 import (
-	"slices"
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/app"
