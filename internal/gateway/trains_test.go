@@ -247,10 +247,12 @@ func TestEachHintedBatchHasItsSignersListedOnce(t *testing.T) {
 func TestNoVoteIsCastForAFalseListOfSigners(t *testing.T) {
 	w := newWorld(t, shippedSlots)
 	forged := map[sig.Hash]bool{}
+	var liar *sim.Node // the first to propose a list, since with trains of two blocks only every other leader does
 	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Proposal:
-			if body := &m.Block.Body; from.ID.Index == 1 && len(body.SignerLists) > 0 {
+			if body := &m.Block.Body; (liar == nil || from == liar) && len(body.SignerLists) > 0 {
+				liar = from
 				body.SignerLists[0].Root[0]++
 				m.Block.Header.Body = body.Digest()
 				forged[m.Block.Header.Hash()] = true
