@@ -89,7 +89,11 @@ func provision(c claim) {
 func zoneOf(machine string) string { return machine[:strings.LastIndex(machine, "-")] }
 
 func call(method, path string, body, reply any) error {
-	request := must(http.NewRequest(method, "http://127.0.0.1:8001/api/v1/"+path, bytes.NewReader(must(json.Marshal(body)))))
+	var sent []byte
+	if body != nil { // the proxy cuts off an answer that begins before it has passed on the request's body
+		sent = must(json.Marshal(body))
+	}
+	request := must(http.NewRequest(method, "http://127.0.0.1:8001/api/v1/"+path, bytes.NewReader(sent)))
 	if request.Header.Set("Content-Type", "application/json"); method == "PATCH" {
 		request.Header.Set("Content-Type", "application/merge-patch+json")
 	}
