@@ -18,7 +18,7 @@ func TestACatchUpIsPacedOnlyWhileThePeersServe(t *testing.T) {
 		crowded, peerDies bool
 		least, most       time.Duration
 	}{
-		"on a crowded machine": {true, false, 2500 * time.Millisecond, away},
+		"on a crowded machine": {true, false, away, 2 * away},
 		"with time to spare":   {false, false, 500 * time.Millisecond, 1500 * time.Millisecond},
 		"a peer dies":          {true, true, 0, 1200 * time.Millisecond},
 	} {

@@ -13,8 +13,14 @@ const (
 	// In each paceStep the window takes as much of a backlog as the log has made in some multiple of that time. The multiple
 	// starts at leastSpeed, grows while the machine has time to spare, and starts anew once it is crowded.
 	paceStep                    = 100 * time.Millisecond
-	leastSpeed, speedUp         = 2.0, 1.3
+	leastSpeed, speedUp         = 3.0, 1.3
 	mostSpeed           float64 = 1 << 16
+	// A section that has to be fetched counts fetchCost times, since it costs the storage nodes more than it costs here. At the least
+	// speed, a replica then still gains on the log.
+	fetchCost = 2.4
+	// Those that were cut off together first reopen their links, which takes the room for half a second. So on a machine without time
+	// to spare, the second step comes after between leastRest and mostRest.
+	leastRest, mostRest = 500 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // pace holds back a replica that catches up while its peers serve the chain. Nobody waits for it, and those that return together, as
@@ -30,7 +36,9 @@ type pace struct {
 	reported       wire.Slot // the chain's newest report that was admitted since the start is of this slot
 	heard, ordered wire.Slot // those that have that report, and the newest batch
 
+	behind  bool // it has begun on this backlog
 	speed   float64
+	taken   time.Time // of the last slot
 	through time.Time // the present step takes the slots up to this time
 	next    time.Time // when it ends
 }
@@ -55,20 +63,27 @@ func (p *pace) applies(s *slot, now time.Time) bool {
 
 // holds reports whether a slot must wait for the next step. A clock that was set back ends the wait.
 func (p *pace) holds(s *slot, now time.Time) bool {
-	return p.applies(s, now) && s.happened.After(p.through) && now.Before(p.next) && p.next.Sub(now) <= paceStep
+	return p.applies(s, now) && s.happened.After(p.through) && now.Before(p.next) && p.next.Sub(now) <= mostRest
 }
 
-// take is told of each slot that enters the window.
-func (p *pace) take(s *slot, now time.Time) {
+// take is told of each slot that enters the window, and what share of its bytes no push has brought.
+func (p *pace) take(s *slot, lacking float64, now time.Time) {
+	since := min(s.happened.Sub(p.taken), paceStep)
+	p.taken = s.happened
 	switch {
 	case !p.applies(s, now):
-		p.speed = 0
+		p.speed, p.behind = 0, p.behind && now.Sub(s.happened) > backlogAge
+		return
+	case !p.behind && now.Sub(s.happened) > mostRest && s.happened.After(p.started) && !p.cfg.Spare():
+		p.speed, p.through = leastSpeed, s.happened
+		p.next = now.Add(leastRest + time.Duration(p.cfg.Rand().Int64N(int64(mostRest-leastRest))))
 	case s.happened.After(p.through):
 		if p.speed == 0 || p.cfg.Crowded() {
 			p.speed = leastSpeed
-		} else if p.cfg.Slack() {
+		} else if p.cfg.Spare() {
 			p.speed = min(p.speed*speedUp, mostSpeed)
 		}
 		p.through, p.next = s.happened.Add(time.Duration(p.speed*float64(paceStep))), now.Add(paceStep)
 	}
+	p.behind, p.through = true, p.through.Add(-time.Duration(lacking*(fetchCost-1)*float64(since)))
 }
