@@ -36,6 +36,20 @@ A report's first share now names its block, whoever sends it. On a small network
 It slowed down only when the beat lengthened, by when bundles had suffered. It now also does so while its own machine is crowded. Batches that a node has only missed begin at 8 MiB a second in place of 40.
 With a fixed 6 MiB, the worst 5 s of a zone's return did not improve (1,185 and 1,317 ms against 1,082), so repair is not the cause of that.
 
+### After both changes
+
+The host took 2.7 cores on average during these runs, and much more at times. So they show that the two causes have gone, and not what a calm machine gives.
+
+| | worst 5 s, before | after | |
+|---|---|---|---|
+| `leader-changes` | 138 in its worst second | 135 | the two sequencers' return |
+| `storage-loss` | 112 | 142 | 81 to 123 in the first 7 s of the repair. It rose later, with the exchange's wait |
+| `every-layer` | 157 | 220 | The second with the paused primary went from 251 to 103, and that with the killed one from 154 to 134. Its worst is now the nodes' return |
+| `hot-chain-lags` | 174 | not run | nothing was changed for it |
+
+`slow-gateway` had a calm p99 of 55 ms. After 2 s it was 90 with the late gateway, and 79 with the lossy one. That is 1.65 and 1.44 times, where [earlier runs](slow-gateways.md) had at most 1.14.
+`crash-under-load` on 6 cores had a `recovery_ms` of 5,249, and sequencers signed after 1.6 s.
+
 ## A zone's return
 
 The loss costs a p99 of about 250 ms for one second. With trains, the rest of the cut has 80 to 145. All of the miss is in the 3 s after the return:
@@ -54,8 +68,25 @@ The loss costs a p99 of about 250 ms for one second. With trains, the rest of th
 | guess | what showed it wrong |
 |---|---|
 | Those reads hold up the disk's syncs | Writes took 0.4 to 0.8 ms throughout. Reading whole records ahead changed nothing that we could see |
-| The two gateways that carried the cut are full | The zone with only one gateway does no better, and clients are back at all four within half a second |
+| The two gateways that carried the cut are full | The zone with only one gateway does no better, and clients reach all four within a second |
 | A slower pace is enough | At 1.3 times the log's pace in place of 2, the first second was no better |
+
+### The pace follows what must be fetched
+
+The work of the return is about 30 s of processor time, and the machine has 3 or 4 cores to give. So it has to take 10 s, and must not begin with everything at once. These are bundles' median and p99 in ms, by the second after the return:
+
+| | first | second | third | fourth | the host took, cores |
+|---|---|---|---|---|---|
+| twice the log's pace, at once | 728, 1,223 | 366, 945 | 210, 620 | 87, 147 | 0.05 |
+| the same, with the two changes above | 917, 1,380 | 735, 1,646 | 614, refusals | 186, refusals | 3 |
+| a rest of 0.5 to 1.5 s, and then 1.25 times the pace | 267, 579 | 111, 338 | 148, 279 | 93, 167 | 0.3 |
+
+At 1.25 throughout, a replica would need 28 s, and the next zone is cut off after 14. But only the outage's own sections have to be fetched, since later ones are pushed. So those go at 1.25, and the others at 3, which should take about 9 s.
+In the simulator, an outage of 4 s is made up for in under 6. The rest is at most a quarter of the backlog, and a machine with time to spare has none.
+
+**The price** is a longer time with only two replicas of each chain. If one of those fails meanwhile, the pace ends once the log has gone 20 slots without the chain's report.
+
+Not built: the peers could keep the sections that an absent replica misses. That would spare storage its 12 s, and with their word, the signatures too.
 
 ## After a crash of all nodes
 
@@ -94,7 +125,7 @@ Three seeds had been put down to two emptied storage nodes that wait for each ot
 | 70001329 | The simulator kept one of two gateways on the old release, removed the other, and expected the switch | Its operators now upgrade that one |
 | 70001305 | Crowded machines had tripled a beat of 50 ms, and a lying gateway kept closing from beginning. A restarted storage node then waits for a batch's life, which was 40 s | The wait is needed, since that gateway may hold a receipt. It still misses the 20 s |
 | 91000180 | A contended bundle was withdrawn at [its second turn](withdrawals.md), 50 slots after its own. That leaves 20 slots for a report after a leg's longest wait, with links of 40 ms and dropped blocks | Left. The margin is what frees bystanders in time |
-| 1000007123 | | It no longer fails, in either build |
+| 1000007123 | | Since other changes have moved its schedule, it passes in both builds. [Its cause](trains.md#what-remains) stands |
 
 **Closing with fewer than all peers** would let a node be ready beside a dead or emptied one. A + L + 1 sound peers leave no quorum for an old batch. But a peer on an old disk learns what is closed from a quorum,
 which may then have only liars among those. With a quorum of 8 and a zone out, the four that are away, the node itself and three liars are a quorum, so only the 562 slots can tell.

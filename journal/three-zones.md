@@ -126,7 +126,7 @@ These runs cut one zone off for 6 s of 14, in turn, before that last change. In 
 | without the pace | 92.53% (98), 99.76% (1), 98.37% (1) | never, 2,128, never |
 | with it | 100% (39), 99.995% (1), 99.13% (2) | 1,631, 1,260, never |
 
-**The target is still missed.** With trains, the slowest bundles take 300 to 600 ms for as long as a zone is away, where they took under 380. That is not traced.
+[A later trace](tails-of-faults.md#a-zones-return) changed this pace again. **The target was still missed.** With trains, the slowest bundles take 300 to 600 ms for as long as a zone is away, where they took under 380. That is not traced.
 At the return the storage nodes go from 1 core to 5, since they serve those executors and repair at once. If the zone has two of the four gateways, the loops of the other two are nearly full.
 
 ## Older clients

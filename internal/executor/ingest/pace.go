@@ -19,8 +19,8 @@ const (
 	// speed, a replica then still gains on the log.
 	fetchCost = 2.4
 	// Those that were cut off together first reopen their links, which takes the room for half a second. So on a machine without time
-	// to spare, the second step comes after between leastRest and mostRest.
-	leastRest, mostRest = 500 * time.Millisecond, 1500 * time.Millisecond
+	// to spare, the second step comes after a rest. That is at most mostRest, and one part in restShare of the backlog.
+	mostRest, restShare = 1500 * time.Millisecond, 4
 )
 
 // pace holds back a replica that catches up while its peers serve the chain. Nobody waits for it, and those that return together, as
@@ -74,9 +74,9 @@ func (p *pace) take(s *slot, lacking float64, now time.Time) {
 	case !p.applies(s, now):
 		p.speed, p.behind = 0, p.behind && now.Sub(s.happened) > backlogAge
 		return
-	case !p.behind && now.Sub(s.happened) > mostRest && s.happened.After(p.started) && !p.cfg.Spare():
-		p.speed, p.through = leastSpeed, s.happened
-		p.next = now.Add(leastRest + time.Duration(p.cfg.Rand().Int64N(int64(mostRest-leastRest))))
+	case !p.behind && s.happened.After(p.started) && !p.cfg.Spare():
+		most := min(now.Sub(s.happened)/restShare, mostRest)
+		p.speed, p.through, p.next = leastSpeed, s.happened, now.Add(most-time.Duration(p.cfg.Rand().Int64N(int64(most*2/3))))
 	case s.happened.After(p.through):
 		if p.speed == 0 || p.cfg.Crowded() {
 			p.speed = leastSpeed
