@@ -33,6 +33,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [What a node's return costs](returns.md)
 - [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), [trains at the peak](trains-at-peak.md), and [on separate machines](trains-on-a-fleet.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
+- [Lean trains, and a vote for each beat's batches](lean-trains.md)
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
 - [A brief in place of the overview](briefs.md)
