@@ -38,6 +38,7 @@ This is the calmest run before any change (0.8). All bundles committed, and the 
 | A signer's first wait for two gateways takes it away from a crowded one | See below |
 | **Lost:** twice the processors for a node that uses over 1.2 cores | With the first row, 98.1, 100 and 100% committed against 74.7, 85.8 and 100. The loops' shares did not move, and `full-small` did not, so we credit the first row |
 | **Lost:** `nice -7` for a node that uses over a core, or also for all but executors ("Try asking for more weight") | A rush's worst 5 s were 1,181 (10), 344 (1) and 627 (0), against never (30), 405 (1) and 721 (0). In `full-small` the gateways' stages halved, and the generator starved in their place |
+| **Lost:** prefetching the legs of a report's verdicts, and woken calls | 2.04 to 2.23 s against 1.97 to 2.72 for 100,000 entries of `BenchmarkPath/rush`, on a crowded machine. It was not committed. The thread's profile is cache misses, none over a twentieth |
 | **Not built:** moving work off the gateway's loop | Inline checks, opening excerpts and decoding links are a quarter of the loop. With even loads it has that to spare, and the machine has not |
 
 **Wrong guesses.** That a full loop meant a slow loop: in `full-small` it is in a turn for 0.9 of the time on under half a core. And that page faults mattered. They were 12% of a crowded machine's profile, but of the calm runs only each machine's first was worse.
