@@ -48,6 +48,13 @@ func (l *link) refuseEarlier(tag uint64, e *Error) {
 	}
 }
 
+// sendBackEarlier ends an earlier attempt that its gateway has not taken, since it follows one that was refused.
+func (l *link) sendBackEarlier(tag uint64) {
+	if r, a := l.takeEarlier(tag); r != nil && a.follows && !a.saved {
+		r.unanswered--
+	}
+}
+
 func (r *request) exposed() bool { return r.persistent }
 
 // release ends an attempt that its gateway has answered.

@@ -73,14 +73,18 @@ func TestABundleIsNotOvertakenWhenAGatewayFailsBesideAStoppedChain(t *testing.T)
 func TestAPassedBundleIsDeclinedIfItsFirstGatewayHasRefusedItLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStranded(t)
+		s.failed.set(s.saves)
+		mustCommit(t, s.c, s.note(build(t, "chain-1", "chain-3"))) // its stream is open after this
 		s.failed.set(s.withoutChain3)
 		s.freeze()
 		s.sendBuilt(s.c, s.bundle)
+		sentBack := s.send(s.c, "chain-1", "chain-3") // as out of turn
 		time.Sleep(600 * time.Millisecond)
 		s.failed.frozen.Store(false)
 		s.pass(func() {})
 		require.NoError(t, s.disorder())
 		requireDeclined(t, s.errs[s.bundle.ID()], client.CodeChainLagging)
+		requireDeclined(t, s.errs[sentBack.ID()], client.CodeChainLagging)
 		s.failed.set(s.saves)
 		mustCommit(t, s.c, s.bundle)
 	})

@@ -158,6 +158,8 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		l.dropTiming(tag)
 		if r := l.find(tag, false); r != nil && r.follows && !r.saved {
 			d.takeBack(r, now)
+		} else {
+			l.sendBackEarlier(tag)
 		}
 	}
 }

@@ -77,7 +77,8 @@ read the log for each late answer after the expiry, but they read 454 slices in 
 ## Submissions that seemed unanswered beside a dead chain
 
 They had an answer: `chain_lagging`, with the note that a later call had gone ahead. The benchmark calls it unanswered since it was neither refused nor declined. The client had left a slow gateway with them, so they might have been ordered.
-In seven of ten traced cases that gateway had refused them too by then, and the Go client did not count that. It now declines those, as the TypeScript client did. In the other three an attempt had had no answer, so the client can say no more.
+In seven of ten traced cases that gateway had refused them too by then, and the Go client did not count that. It now declines those, as the TypeScript client did. It also ignored the word of a gateway that it had left, that a submission was out of turn and so not taken. One short run had 360 of those words, and with both fixes no such ending.
+A run on badly starved cores still had 53. An attempt that has had no answer may yet be ordered, so the client can say no more of those.
 
 ## Heavy legs at a hot key
 
