@@ -138,6 +138,7 @@ groups:
           or increase(harborline_sequencer_repaired_pages_total[1h]) > 0
           or increase(harborline_executor_rebuilds_total[1h]) > 0
           or increase(harborline_archive_damaged_segments_total[1h]) > 0
+          or increase(harborline_packs_damaged_total[1h]) > 0
           or (
             harborline_storage_damaged_batches_total > 0
             or harborline_storage_lost_segments_total > 0
@@ -146,6 +147,7 @@ groups:
             or harborline_sequencer_repaired_pages_total > 0
             or harborline_executor_rebuilds_total > 0
             or harborline_archive_damaged_segments_total > 0
+            or harborline_packs_damaged_total > 0
           ) and on (instance) time() - process_start_time_seconds{job="harborline"} < 3600
         labels: {severity: warning}
         annotations:
@@ -200,12 +202,21 @@ groups:
           runbook: docs/operate/runbooks.md#diskfull
 
       - alert: ArchiveFailing
-        expr: sum by (instance) (increase(harborline_archive_failures_total[5m])) > 0
+        expr: >
+          sum by (instance) (increase(harborline_archive_failures_total[5m])) > 0
+          or sum by (instance) (increase(harborline_packs_archive_failures_total[5m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use its archive."
           runbook: docs/operate/runbooks.md#archivefailing
+
+      - alert: PacksStalled
+        expr: quantile by (group) (0.5, harborline_packs_waiting_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage group {{ $labels.group }} has made no pack for 10 minutes, so its shards pile up."
+          runbook: docs/operate/runbooks.md#packsstalled
 
       - alert: ArchiveCrowded
         expr: harborline_archive_crowded == 1

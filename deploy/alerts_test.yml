@@ -226,3 +226,11 @@ tests:
     promql_expr_test:
       - {eval_time: 20m, expr: 'ALERTS{alertname="ArchiveCrowded"}'}
       - {eval_time: 40m, expr: 'count(ALERTS{alertname="ArchiveCrowded",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_packs_waiting_seconds{instance="storage:0",group="0"}', values: 0+60x20}
+      - {series: 'harborline_packs_waiting_seconds{instance="storage:1",group="0"}', values: 0+60x20}
+      - {series: 'harborline_packs_waiting_seconds{instance="storage:2",group="0"}', values: 0x20}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="PacksStalled"}'}
+      - {eval_time: 12m, expr: 'count(ALERTS{alertname="PacksStalled",alertstate="firing"})', exp_samples: [{value: 1}]}

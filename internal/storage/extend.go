@@ -23,7 +23,7 @@ func Extend(cfg node.Config) (int, error) {
 	if err := checkStripes(cfg); err != nil {
 		return 0, err
 	}
-	return disklog.Extend(cfg, "shards", disklog.Extension{Twins: true, Seal: true, Before: func() error {
+	return disklog.Extend(cfg, shardsName, disklog.Extension{Twins: true, Seal: true, Before: func() error {
 		mark := cfg.FS.PathJoin(cfg.Dir, restoredMark)
 		return cmp.Or(durable.Replace(cfg.FS, mark, func(vfs.File) error { return nil }), removeIndex(cfg))
 	}})

@@ -175,7 +175,7 @@ func (n *Node) openPages() {
 	cfg.Metrics, cfg.Archiving.PartOf = nil, nil
 	cfg.Archiving.KeepBytes, cfg.Archiving.SegmentBytes = 0, 0
 	cfg.Archiving.ScrubBytes = cmp.Or(cfg.Archiving.ScrubBytes, disklog.DefaultScrubBytes) / foldSegments
-	log, err := disklog.OpenArchived(cfg, "slot-index", disklog.Options{Beside: n.log})
+	log, err := disklog.OpenArchived(cfg, pagesName, disklog.Options{Beside: n.log})
 	if err != nil {
 		n.indexFailed(err)
 		return

@@ -15,7 +15,7 @@ import (
 //   - the slot that ordered it is releasable; or
 //   - no slot is known to have ordered it, and each that could has been read, or is releasable.
 //
-// The rest of this file only chooses when.
+// The rest of this file only chooses when. Shards leave an archive only if its operator asks, by the same rule (prune.go).
 
 // releasable has the slots of ordered packs, as far as the node has held its own stripes, and enough members hold theirs now.
 func (p *checkpoint) releasable(readable spans.Set[wire.Slot]) spans.Set[wire.Slot] {
@@ -48,10 +48,11 @@ func (u usage) allReleasable(releasable spans.Set[wire.Slot], packsKeepUp bool) 
 	return len(spans.Set[wire.Slot]{{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)}}.Without(releasable...)) == 0
 }
 
-// awaitsPacks reports whether shards stay where they are until they are packed. They do while there is room, or packs keep up.
-// They may be far behind, as while the long history of an earlier release is packed, and the network must go on meanwhile.
+// awaitsPacks reports whether shards stay on the disk until they are packed. They do while there is room, or packs keep up. The history
+// of an earlier release comes first and may take weeks, during which no backup could do without the archive.
 func (n *Node) awaitsPacks() bool {
-	return !n.room.Full() && (!n.room.Tight() || !n.packs.Behind())
+	earlier := !n.cfg.Network.RulesAt(n.packs.NextEnd()).Since6()
+	return !n.room.Full() && (!n.packs.Behind() || (!n.room.Tight() && !earlier))
 }
 
 // keptFrom is the first of the newest segments, which stay though they are packed, since they are quicker to read.

@@ -51,6 +51,8 @@ const (
 	ticksPerSecond = int(time.Second / tickEvery)
 	// zeroAhead speeds up the syncs of groups up to 64 KB, which is a third of a slot at the peak.
 	zeroAhead = 512 << 10
+	// The folders of the two logs, on the disk and in the archive.
+	shardsName, pagesName = "shards", "slot-index"
 	// remedy lets a node follow a second log.
 	remedy = "remove the folder index in this node's data folder, and keep the rest"
 )
@@ -117,7 +119,7 @@ func Start(cfg node.Config) (node.Core, error) {
 	n.repairs.byRoot, n.repairs.headers.open = map[sig.Hash]*repair{}, map[wire.Slot]headerAsk{}
 
 	var err error
-	n.log, err = disklog.OpenArchived(cfg, "shards", disklog.Options{
+	n.log, err = disklog.OpenArchived(cfg, shardsName, disklog.Options{
 		ZeroAhead: zeroAhead, Renumbering: func() error { return removeIndex(cfg) },
 	})
 	if err != nil {

@@ -37,8 +37,10 @@ func Quorum(t wire.Thresholds, _ int) int { return min(t.Quorum, t.Quorum+t.Abse
 // Rebuild leaves storage the shards that rebuild a batch, and the stripes that rebuild a pack, if every answer is true.
 func Rebuild(_ wire.Thresholds, holders int) int { return holders }
 
-// SureRebuild leaves storage those though every liar's answer is false.
-func SureRebuild(t wire.Thresholds, holders int) int { return holders + t.Liars }
+// SureRebuild leaves storage those though every liar's answer is false. Where the liars take all of a pack's margin, it is all the others.
+func SureRebuild(t wire.Thresholds, holders int) int {
+	return max(holders, min(holders+t.Liars, t.Quorum+t.Absent-1))
+}
 
 // SureRebuildOrQuorum is no more than a group works with. Were it more, absent members could never be done without. Packs
 // still bear their margin: it takes more faults than that for the liars' answers to hide a loss.

@@ -28,6 +28,11 @@ type Peeker interface {
 	Peek(name string) int64
 }
 
+// Remover is an Archive that can delete a file, which may be gone already. No node does: only its operator's command.
+type Remover interface {
+	Remove(name string) error
+}
+
 // ArchivedFile is a file as List finds it.
 type ArchivedFile struct {
 	Name   string // without its folder

@@ -28,6 +28,7 @@ type place interface {
 	put(ctx context.Context, name string, data *io.SectionReader) error
 	get(ctx context.Context, name string, offset int64, length int) ([]byte, error)
 	list(ctx context.Context, prefix string) ([]node.ArchivedFile, error)
+	remove(ctx context.Context, name string) error
 }
 
 // bounded ends each call that makes no progress, even one that is stuck in a file system. A slow one may take any time.
@@ -56,6 +57,14 @@ func (b *bounded) List(prefix string) ([]node.ArchivedFile, error) {
 	return call(b, 0, func(ctx context.Context) ([]node.ArchivedFile, error) {
 		return b.place.list(ctx, path.Join(b.prefix, prefix))
 	})
+}
+
+// Remove implements node.Remover.
+func (b *bounded) Remove(name string) error {
+	_, err := call(b, 0, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, b.place.remove(ctx, path.Join(b.prefix, name))
+	})
+	return err
 }
 
 // Peek implements node.Peeker.

@@ -173,3 +173,9 @@ func (b *bucket) list(ctx context.Context, prefix string) (files []node.Archived
 	}
 	return files, nil
 }
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	defer b.hangUpIfStuck(ctx)
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: &name})
+	return err
+}

@@ -172,3 +172,13 @@ func (f folder) list(ctx context.Context, prefix string) (files []node.ArchivedF
 	}
 	return nil, ctx.Err()
 }
+
+func (f folder) remove(_ context.Context, name string) error {
+	file, err := f.open(name) // which tells a missing file from a missing archive
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), os.Remove(f.path(name)))
+}

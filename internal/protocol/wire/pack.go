@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"math"
+	"time"
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
@@ -17,6 +18,9 @@ const (
 
 // MaxBlockPacks bounds the signatures that a block's certificates take to check.
 const MaxBlockPacks = 4
+
+// PacksStalledAfter is well past the turn of an absent builder, and the wait for an absent signer.
+const PacksStalledAfter = 10 * time.Minute
 
 const packVersion = 1
 

@@ -155,6 +155,7 @@ func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
 		}
 		if wasHeld && !h.unheld.Has(p.First) {
 			if c.failed("check", p.First, err); isDamage(err) {
+				c.metrics.damaged.Inc()
 				c.doubtAll()
 			} else {
 				h.unexplained = true

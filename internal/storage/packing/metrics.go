@@ -1,13 +1,20 @@
 package packing
 
 import (
+	"errors"
+	"io"
+	"io/fs"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/base/metric"
+	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 type metrics struct {
 	built, copied, vouched, shelved, mended, checked, sections prometheus.Counter
+	archiveFailures, damaged                                   prometheus.Counter
 	failures                                                   *prometheus.CounterVec
 	awaited                                                    *prometheus.GaugeVec
 	packed, unheld, absent, waiting                            prometheus.Gauge
@@ -18,20 +25,44 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer) metrics {
 	family := metric.Of(registry, "packs")
 	return metrics{
-		built:    family.Counter("built", "Packs that this node has built."),
-		copied:   family.Counter("copied", "Packs that it has built again for its zone."),
-		vouched:  family.Counter("vouched", "Packs that it has verified against the log."),
-		shelved:  family.Counter("stored_bytes", "Bytes of the stripes that it has stored and read back."),
-		mended:   family.Counter("repaired", "Stripes that it has rebuilt from the others'."),
-		checked:  family.Counter("checked_chunks", "Chunks of its stripes that a check has found sound."),
-		sections: family.Counter("read_sections", "Sections whose shards it has served from a pack."),
-		failures: family.CounterBy("work", "failures", "Builds, verifications, stores, moves, checks and repairs that failed."),
-		packed:   family.Gauge("slot", "The last slot of the group's ordered packs."),
-		unheld:   family.Gauge("unheld_slots", "Slots of the ordered packs whose stripes the node lacks, or has yet to check."),
-		waiting:  family.Gauge("waiting_seconds", "How long the next range of slots has been complete, without a pack."),
-		awaited:  family.GaugeBy("member", "awaited", "1 for each member whose receipt or presence the next pack lacks."),
-		absent:   family.Gauge("absent_members", "Members of the group that sign for no pack now. With more than one, none is made."),
+		built:           family.Counter("built", "Packs that this node has built."),
+		copied:          family.Counter("copied", "Packs that it has built again for its zone."),
+		vouched:         family.Counter("vouched", "Packs that it has verified against the log."),
+		shelved:         family.Counter("stored_bytes", "Bytes of the stripes that it has stored and read back."),
+		mended:          family.Counter("repaired", "Stripes that it has rebuilt from the others'."),
+		checked:         family.Counter("checked_chunks", "Chunks of its stripes that a check has found sound."),
+		sections:        family.Counter("read_sections", "Sections whose shards it has served from a pack."),
+		failures:        family.CounterBy("work", "failures", "Builds, verifications, stores, moves, checks and repairs that failed."),
+		archiveFailures: family.Counter("archive_failures", "Reads and writes of stripes that the archive has refused or not answered."),
+		damaged:         family.Counter("damaged", "Times that a stripe which the node held was found missing or wrong."),
+		packed:          family.Gauge("slot", "The last slot of the group's ordered packs."),
+		unheld:          family.Gauge("unheld_slots", "Slots of the ordered packs whose stripes the node lacks, or has yet to check."),
+		waiting:         family.Gauge("waiting_seconds", "How long the next range of slots has been complete, without a pack."),
+		awaited:         family.GaugeBy("member", "awaited", "1 for each member whose receipt or presence the next pack lacks."),
+		absent:          family.Gauge("absent_members", "Members of the group that sign for no pack now. With more than one, none is made."),
 	}
+}
+
+// counted is an archive whose failures show. A missing file is none, since each stripe is looked for before it is stored.
+type counted struct {
+	node.Archive
+	failures prometheus.Counter
+}
+
+func (a counted) count(err error) error {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.failures.Inc()
+	}
+	return err
+}
+
+func (a counted) Put(name string, data *io.SectionReader) error {
+	return a.count(a.Archive.Put(name, data))
+}
+
+func (a counted) Get(name string, offset int64, length int) ([]byte, error) {
+	data, err := a.Archive.Get(name, offset, length)
+	return data, a.count(err)
 }
 
 func (c *Core) observe() {
@@ -71,7 +102,7 @@ func (c *Core) warnOfStall() {
 	for _, name := range awaited {
 		c.metrics.awaited.WithLabelValues(name).Set(1)
 	}
-	if t.stood += ticksPerSecond; t.stood%int(StalledAfter/TickEvery) == 0 {
+	if t.stood += ticksPerSecond; t.stood%int(wire.PacksStalledAfter/TickEvery) == 0 {
 		c.cfg.Log.Warn("no pack is being made, so the shards stay", "first_slot", t.stoodAt, "waiting_for", awaited)
 	}
 }

@@ -41,8 +41,6 @@ const (
 	// RangeSlots make a pack. They take about 8 s at the peak, and 4 minutes in an idle log.
 	RangeSlots    = 1024
 	usualPatience = 2 * time.Minute
-	// StalledAfter is well past the turn of an absent builder, and the wait for an absent signer.
-	StalledAfter = 10 * time.Minute
 	// restTicks lie between two tries of what has failed.
 	restTicks = ticksPerSecond
 )
@@ -103,7 +101,9 @@ func Start(cfg node.Config, host Host, ordered []wire.CatalogEntry, heldThrough 
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)
 	c.fetcher, c.turns.peers[c.position].zone = retrieval.NewNearbyFetcher(cfg, nearby{c}), cfg.Zone
-	c.shelf = shelfOf(cfg)
+	if c.shelf = shelfOf(cfg); c.shelf.archive != nil {
+		c.shelf.archive = counted{c.shelf.archive, c.metrics.archiveFailures}
+	}
 	if err := c.shelf.requireArchive(); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/storage"
 	"harborline.example/harborline/internal/testing/sim"
 	"harborline.example/harborline/internal/tools/recovery"
 )
@@ -527,4 +528,66 @@ func TestTheMetricsNameAMemberThatGivesNoReceipt(t *testing.T) {
 	r.Run(30 * time.Second)
 	require.EqualValues(t, 2, sum("packs_awaited", r.nodes[0]))
 	require.Greater(t, sum("packs_waiting_seconds", r.nodes[0]), 20.0)
+}
+
+// prune stops a node for the operator's command.
+func (r *rig) prune(n *sim.Node, readable wire.Slot, remove bool) (storage.Pruned, error) {
+	n.Kill()
+	require.NoError(r.t, n.Disk.FS.MkdirAll(sim.Dir+"/index", 0o700)) // which a simulated index has no need of
+	defer func() { require.NoError(r.t, n.Start()) }()
+	return storage.Prune(n.Stopped(), readable, remove)
+}
+
+func TestPruningDeletesOnlyWhatPacksCover(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Tight = 8, true })
+	archiveShards := func(count int) {
+		r.Filter = dropping[*wire.PackOffers]
+		r.await("packs are behind", func() bool { return r.head > r.packed()+9*8 })
+		r.save(count, 100_000)
+		r.Run(15 * time.Second)
+	}
+	archiveShards(40)
+	require.Positive(t, sum("storage_adopted_pages_total", r.nodes[0]))
+	r.Filter = nil
+	r.awaitPacked()
+	r.Run(3 * time.Second)
+	archiveShards(5)
+	unpacked := r.batches[len(r.batches)-5]
+	isArchived := func(n *sim.Node, b *batch) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(archiveOf(n).Files)), func(name string) bool {
+			return strings.HasPrefix(name, "shards/") && bytes.Contains(archiveOf(n).Files[name], b.root[:])
+		})
+	}
+	for i, n := range r.nodes {
+		files := len(archiveOf(n).Files)
+		found, err := r.prune(n, r.batches[0].slot-1, true)
+		require.NoError(t, err)
+		require.Zero(t, found.Covered, "the others do not hold those packs")
+		found, err = r.prune(n, r.head, false)
+		require.NoError(t, err)
+		require.Len(t, archiveOf(n).Files, files)
+		if archiveOf(n).Down = true; i == 0 {
+			_, err = r.prune(n, r.head, true)
+			require.Error(t, err)
+		}
+		archiveOf(n).Down = false
+		_, err = r.prune(n, r.head, true)
+		require.NoError(t, err)
+		require.Len(t, archiveOf(n).Files, files-found.Covered.Count)
+		require.False(t, isArchived(n, r.batches[0]))
+		require.True(t, isArchived(n, unpacked))
+		r.awaitReady()
+		r.Run(10 * time.Second)
+	}
+	r.Run(time.Minute)
+	require.Zero(t, sum("archive_damaged_segments_total", r.nodes...)+sum("storage_repaired_batches_total", r.nodes...))
+	r.readBack()
+	r.nodes[0].Wipe()
+	r.restart(r.nodes[0])
+	_, err := r.prune(r.nodes[0], r.head, true)
+	require.ErrorIs(t, err, storage.ErrUnsettled)
+	r.awaitReady()
+	r.nodes[1].Wipe()
+	r.nodes[2].Wipe()
+	r.readBack()
 }

@@ -1,6 +1,7 @@
 package packing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -253,23 +254,23 @@ func (s shelf) readBack(p *wire.Pack) error {
 }
 
 // files lists a folder by name. It leaves out the archive's files if that may not be listed, and then fails with errors.ErrUnsupported.
-func (s shelf) files(folder string) (_ map[string]node.ArchivedFile, err error) {
+func (s shelf) files(folder string) (map[string]node.ArchivedFile, error) {
+	names, err := s.fs.List(s.onDisk(folder)) // first, since stripes move from there
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	all := map[string]node.ArchivedFile{}
-	if s.archive != nil {
-		var files []node.ArchivedFile
-		files, err = s.archive.List(folder + "/0") // with which every name begins, since a prefix cannot end in a slash
-		for _, file := range files {
-			all[file.Name] = file
-		}
-	}
-	names, diskErr := s.fs.List(s.onDisk(folder))
-	if diskErr != nil && !errors.Is(diskErr, fs.ErrNotExist) {
-		return nil, diskErr
-	}
 	for _, name := range names {
-		if info, err := s.fs.Stat(s.onDisk(path.Join(folder, name))); err == nil { // or else it has just gone to the archive
+		if info, err := s.fs.Stat(s.onDisk(path.Join(folder, name))); err == nil {
 			all[name] = node.ArchivedFile{Name: name, Size: info.Size()}
 		}
+	}
+	if s.archive == nil {
+		return all, nil
+	}
+	files, err := s.archive.List(folder + "/0") // with which every name begins, since a prefix cannot end in a slash
+	for _, file := range files {
+		all[file.Name] = cmp.Or(all[file.Name], file)
 	}
 	return all, err
 }

@@ -65,6 +65,15 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 	return data, nil
 }
 
+// Remove implements node.Remover.
+func (a *Archive) Remove(name string) error {
+	if a.Down {
+		return errArchiveDown
+	}
+	delete(a.Files, name)
+	return nil
+}
+
 // List implements node.Archive.
 func (a *Archive) List(prefix string) (files []node.ArchivedFile, err error) {
 	if a.Down {

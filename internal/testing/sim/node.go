@@ -112,6 +112,13 @@ func (n *Node) Start() error {
 	return err
 }
 
+// Stopped is for a command that works on the data of a node that is down.
+func (n *Node) Stopped() node.Config {
+	return node.Config{
+		Self: n.ID, Network: n.Network, FS: n.Disk.FS, Dir: Dir, OpenStore: n.Disk.openStore, Archiving: n.Archiving, LostSlots: n.LostSlots,
+	}
+}
+
 // Kill ends the process. What it wrote to files stays, synced or not, and a later Crash can still drop it.
 func (n *Node) Kill() { n.end(n.Disk.afterKill(n.world.Rand), false) }
 

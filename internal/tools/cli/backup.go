@@ -127,3 +127,31 @@ func describeRestored(w io.Writer, r backup.Restored) {
 	}
 	fmt.Fprintf(w, "%s is restored %s, in era %x. Its key is %s.\n", safe(r.Node), source, r.Era[:4], r.Key)
 }
+
+func pruneCommand() *cobra.Command {
+	var remove bool
+	cmd := plain(&cobra.Command{
+		Use:   "prune FOLDER",
+		Short: "Find the shards in a stopped storage node's archive that packs cover, and delete them",
+		Long: "Find the files of shards in a storage node's archive that certified packs cover, as after an upgrade. With --delete, delete them.\n" +
+			"Stop that node first, and leave the rest of its group running. Earlier backups count on those files, so take a new one afterwards.",
+		Example: "  harborline prune net/nodes/storage-4\n  harborline prune --delete net/nodes/storage-4",
+		Args:    cobra.ExactArgs(1),
+	}, func(in *Invocation, args []string) error {
+		found, err := backup.Prune(in.ctx, args[0], remove)
+		if err != nil {
+			return err
+		}
+		return in.Print(found, func(w io.Writer) {
+			fmt.Fprintf(w, "Packs cover %d of the files in which %s has archived shards, with %s. It still needs %d, with %s.\n", found.Covered.Count,
+				found.Node, humanize.IBytes(uint64(found.Covered.Bytes)), found.Needed.Count, humanize.IBytes(uint64(found.Needed.Bytes)))
+			if found.Covered.Count > 0 && remove {
+				fmt.Fprintln(w, "The covered ones are deleted. Start the node, and take a new backup once it is ready.")
+			} else if found.Covered.Count > 0 {
+				fmt.Fprintln(w, "Add --delete to delete the covered ones.")
+			}
+		})
+	})
+	cmd.Flags().BoolVar(&remove, "delete", false, "delete the covered files")
+	return cmd
+}

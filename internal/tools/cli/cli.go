@@ -25,7 +25,7 @@ func Commands() []*cobra.Command {
 		showCommand(), signCommand(), sendCommand(), readCommand(), proveCommand(), verifyCommand(),
 		lookupCommand(), fetchCommand(), watchCommand(),
 		historyCommand(), initCommand(), keygenCommand(), apiKeyCommand(), startCommand(), auditCommand(), lossCommand(),
-		backupCommand(), restoreCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(), supplyCommand(),
+		backupCommand(), restoreCommand(), pruneCommand(), recoverCommand(), accountCommand(), passCommand(), usageCommand(), supplyCommand(),
 		changesCommand(), courierCommand(), errandsCommand(), manifestsCommand(), markNewCommand(),
 	)
 }

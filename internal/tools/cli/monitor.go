@@ -70,6 +70,10 @@ var symptoms = []struct {
 	{nodeMetrics.wrongClock, wrongClockWords},
 	{func(m nodeMetrics) bool { return m["storage_lost_batches"] > 0 }, "Lost shards are being rebuilt by %s."},
 	{
+		func(m nodeMetrics) bool { return m["packs_waiting_seconds"] >= wire.PacksStalledAfter.Seconds() },
+		`No history is being packed by %s, so shards pile up. Their logs name the members that they wait for: see "PacksStalled" in the runbooks.`,
+	},
+	{
 		func(m nodeMetrics) bool { return m["executor_dissents_total"] > 0 },
 		"A peer has signed another state root than %s, whose log names it.",
 	},
