@@ -503,6 +503,26 @@ func TestAnEmptyPackNeedsVouchersWhoseOperatorsHaveGivenUpItsSlots(t *testing.T)
 	require.False(t, slices.ContainsFunc(r.packs, func(o wire.OrderedPack) bool { return o.Pack.Empty() }))
 }
 
+func TestOneSequencerCannotHideAPackFromANewDisk(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	n := r.nodes[0]
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if packed, is := m.(*wire.Packed); is && to == n && from.ID.Index == 0 {
+			packed.At, packed.Slot = 0, r.head+1000
+		} else if is && to == n {
+			packed.At, packed.Slot = 0, 1 // as if they were far behind
+		}
+		return m
+	}
+	n.Wipe()
+	clear(archiveOf(n).Files)
+	r.restart(n)
+	require.False(t, r.RunUntil(time.Minute, n.Core.Ready))
+	r.Filter = nil
+	r.awaitReady()
+}
+
 func TestALiarCannotAddToANewDisksCatalog(t *testing.T) {
 	r := newRig(t, 4)
 	r.release(2, 1000)
@@ -521,6 +541,7 @@ func TestALiarCannotAddToANewDisksCatalog(t *testing.T) {
 	r.restart(r.nodes[0])
 	r.awaitReady()
 	require.Positive(t, lies)
+	require.Zero(t, sum("packs_failures_total", r.nodes[0]))
 }
 
 func TestTheMetricsNameAMemberThatGivesNoReceipt(t *testing.T) {
@@ -551,8 +572,8 @@ func TestPruningDeletesOnlyWhatPacksCover(t *testing.T) {
 	r.Filter = nil
 	r.awaitPacked()
 	r.Run(3 * time.Second)
-	archiveShards(5)
-	unpacked := r.batches[len(r.batches)-5]
+	archiveShards(40)
+	unpacked, unfolded := r.batches[len(r.batches)-35], r.batches[len(r.batches)-4]
 	isArchived := func(n *sim.Node, b *batch) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Keys(archiveOf(n).Files)), func(name string) bool {
 			return strings.HasPrefix(name, "shards/") && bytes.Contains(archiveOf(n).Files[name], b.root[:])
@@ -575,7 +596,7 @@ func TestPruningDeletesOnlyWhatPacksCover(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, archiveOf(n).Files, files-found.Covered.Count)
 		require.False(t, isArchived(n, r.batches[0]))
-		require.True(t, isArchived(n, unpacked))
+		require.True(t, isArchived(n, unpacked) && isArchived(n, unfolded))
 		r.awaitReady()
 		r.Run(10 * time.Second)
 	}
