@@ -56,13 +56,9 @@ func checkStripes(cfg node.Config) error {
 			return nil
 		}
 		for _, slot := range []wire.Slot{striped[0].After + 1, striped[len(striped)-1].Until} {
-			var p *wire.Pack
-			err := scan(x, packKey(slot), packKeys, func(_ []byte, o wire.CatalogEntry) bool {
-				p = &o.Pack
-				return false
-			})
-			if err == nil && p != nil {
-				err = packing.CheckShelf(cfg, p)
+			found, err := x.packsAfter(slot-1, 1)
+			if err == nil && len(found) > 0 {
+				err = packing.CheckShelf(cfg, &found[0].Pack)
 			}
 			if err != nil {
 				return err

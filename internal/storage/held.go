@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
@@ -10,16 +12,14 @@ import (
 // slot's batches, which the index knows. From then on it must have its stripe, which the packing core knows, and no shard.
 
 func (n *Node) startPacking() (err error) {
-	p := &n.index.checkpoint
-	ordered, err := n.index.orderedPacks()
-	if err != nil && !indexDamaged(err) { // a damaged index is replaced, and the log names them again
-		return err
-	} else if err != nil {
-		n.warnOfIndex(err)
-		n.books.broken, ordered = true, nil
+	var unread error
+	ordered := func(yield func(wire.CatalogEntry) bool) { unread = n.index.checkPacks(yield) }
+	if n.packs, err = packing.Start(n.cfg, (*packingHost)(n), ordered, n.index.checkpoint.Striped); err != nil || !indexDamaged(unread) {
+		return cmp.Or(err, unread)
 	}
-	n.packs, err = packing.Start(n.cfg, (*packingHost)(n), ordered, p.Striped)
-	return err
+	n.warnOfIndex(unread) // it is replaced, and the log names them again
+	n.books.broken = true
+	return nil
 }
 
 // packingHost implements packing.Host.
@@ -36,6 +36,20 @@ func (h *packingHost) Awaited() wire.Slot {
 func (h *packingHost) Signs() bool {
 	n := (*Node)(h)
 	return n.standing.placed && n.standing.signing && n.standing.introduced && !n.diskFull() && !n.follower.Doubted()
+}
+
+func (h *packingHost) EnteredTo() wire.Slot { return h.books.checkpoint.PackedTo }
+
+func (h *packingHost) Entered(after wire.Slot, most int, done func([]wire.CatalogEntry)) {
+	if h.books.broken {
+		h.cfg.After(0, func() { done(nil) })
+		return
+	}
+	var found []wire.CatalogEntry
+	(*Node)(h).readIndex(func(x *index) (err error) {
+		found, err = x.packsAfter(after, most)
+		return err
+	}, func(error) { done(found) })
 }
 
 func (h *packingHost) Unpacked() spans.Set[wire.Slot] {

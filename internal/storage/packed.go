@@ -27,16 +27,26 @@ func packKey(last wire.Slot) []byte {
 
 var errPacksDiffer = errors.New("its packs are not those of its checkpoint")
 
-func (x *index) orderedPacks() (all []wire.CatalogEntry, _ error) {
+// checkPacks visits them all, as far as they adjoin.
+func (x *index) checkPacks(visit func(wire.CatalogEntry) bool) error {
 	last, adjoin := wire.Slot(0), true
 	err := scan(x, []byte{packKeys}, packKeys, func(_ []byte, o wire.CatalogEntry) bool {
-		all, last, adjoin = append(all, o), o.Pack.Last, o.Pack.First == last+1
-		return adjoin
+		last, adjoin = o.Pack.Last, o.Pack.First == last+1
+		return adjoin && visit(o)
 	})
 	if err == nil && (!adjoin || last != x.checkpoint.PackedTo) {
-		err = ofIndex(errPacksDiffer)
+		return ofIndex(errPacksDiffer)
 	}
-	return all, err
+	return err
+}
+
+// packsAfter returns the first that end past a slot.
+func (x *index) packsAfter(slot wire.Slot, most int) (found []wire.CatalogEntry, _ error) {
+	err := scan(x, packKey(slot+1), packKeys, func(_ []byte, o wire.CatalogEntry) bool {
+		found = append(found, o)
+		return len(found) < most
+	})
+	return found, err
 }
 
 // planPacks gives a round the packs that the index lacks, and says how far their stripes are held.

@@ -158,6 +158,7 @@ func (n *Node) replaceIndex() {
 		n.standing.rebuildTo = max(n.standing.rebuildTo, 1)
 		n.standing.newest = max(n.standing.newest, n.follower.Head())
 		*k = books{written: k.written, checkpoint: fresh.checkpoint, replaced: true}
+		n.packs.Forget()
 		n.rereadOverview()
 		n.startReads()
 	})

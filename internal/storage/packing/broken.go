@@ -2,10 +2,8 @@ package packing
 
 import (
 	"slices"
-	"sort"
 
 	"harborline.example/harborline/internal/base/spans"
-	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -47,47 +45,26 @@ func (c *Core) holds() spans.Set[wire.Slot] {
 
 // Readable has the slots of the packs whose stripes enough members hold, by what they say now. After a disaster a few nodes may be
 // alone with a pack's last shards, and nobody is there to say that it is broken.
-func (c *Core) Readable() (all spans.Set[wire.Slot]) {
+func (c *Core) Readable() spans.Set[wire.Slot] {
 	held := []spans.Set[wire.Slot]{c.holds()}
 	for member := range uint8(c.members().Size()) {
 		if member != c.position && !c.isSilent(member) {
 			held = append(held, c.turns.peers[member].holds)
 		}
 	}
-	for _, r := range c.catalog.runs {
-		for _, s := range spans.InAtLeast(int(r.needed), held...) {
-			all = all.With(spans.Of(max(s.After, r.slots.After), min(s.Until, r.slots.Until)))
-		}
-	}
-	return all
+	return c.catalog.among(func(coding wire.Coding) spans.Set[wire.Slot] { return spans.InAtLeast(int(coding.Needed), held...) })
 }
 
-// reviewBroken goes through the catalog only if more members lack something than its oldest packs bear.
 func (c *Core) reviewBroken() {
-	h, peers := &c.held, c.turns.peers[:c.members().Size()]
+	h := &c.held
 	if c.noteLacks(c.position, c.lacks()); !h.recount {
 		return
 	}
-	count := func(peers []peer, lacks func(spans.Set[wire.Slot]) bool) (count int) {
-		for i := range peers {
-			if lacks(peers[i].lacks) {
-				count++
-			}
+	h.recount, h.broken = false, c.catalog.among(func(coding wire.Coding) spans.Set[wire.Slot] {
+		var lacked []spans.Set[wire.Slot]
+		for member := range coding.Shards {
+			lacked = append(lacked, c.turns.peers[member].lacks)
 		}
-		return count
-	}
-	margin := pack.MarginAt(c.cfg.Network.FirstSize(c.group), c.cfg.Network.FirstThresholds(c.group))
-	if h.recount, h.broken = false, nil; count(peers, func(s spans.Set[wire.Slot]) bool { return len(s) > 0 }) <= margin {
-		return
-	}
-	for i := range c.catalog.packs {
-		p := &c.catalog.packs[i].Pack
-		lacking := count(peers[:min(int(p.Coding.Shards), len(peers))], func(s spans.Set[wire.Slot]) bool {
-			at := sort.Search(len(s), func(i int) bool { return s[i].Until >= p.Last })
-			return at < len(s) && s[at].After < p.First
-		})
-		if lacking > int(p.Coding.Shards-p.Coding.Needed) {
-			h.broken = h.broken.With(p.Slots())
-		}
-	}
+		return spans.InAtLeast(int(coding.Shards-coding.Needed)+1, lacked...)
+	})
 }

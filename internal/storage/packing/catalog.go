@@ -11,9 +11,14 @@ import (
 // No slice shows a pack. So the sequencers name the slot that ordered the group's newest, and its block names the slot of the one before.
 // That walk takes a block for each pack, and lost slots end it. So a node that is far behind takes what more of its peers say than may lie.
 
+// recentPacks stay in memory though the host's index has them, and so do as many that were looked up there.
+const recentPacks = 8
+
 type catalog struct {
-	packs   []wire.CatalogEntry
-	runs    []run
+	packs   []wire.CatalogEntry // the newest
+	found   []wire.CatalogEntry // lately, in the index
+	codings []coded
+	serving wire.MemberSet               // the members for whom the index is being read
 	words   [wire.MaxMembers]wire.Packed // the latest, by sequencer
 	through wire.Slot                    // no slot up to here has ordered a pack that the list lacks
 
@@ -24,31 +29,52 @@ type catalog struct {
 	told map[uint8][]wire.CatalogEntry // by member: what follows the packs
 }
 
-// run is consecutive packs with the same number of stripes, of which none is empty.
-type run struct {
-	slots          spans.Span[wire.Slot]
-	shards, needed uint8 // the most that any needs
+// coded has the slots of the packs with one coding, but for the empty ones.
+type coded struct {
+	wire.Coding
+	slots spans.Set[wire.Slot]
 }
 
 func (g *catalog) add(o wire.CatalogEntry) {
-	p, last := &o.Pack, len(g.runs)-1
-	switch g.packs = append(g.packs, o); {
-	case p.Empty():
-	case last >= 0 && g.runs[last].shards == p.Coding.Shards && g.runs[last].slots.Until == p.First-1:
-		g.runs[last].slots.Until, g.runs[last].needed = p.Last, max(g.runs[last].needed, p.Coding.Needed)
-	default:
-		g.runs = append(g.runs, run{p.Slots(), p.Coding.Shards, p.Coding.Needed})
+	if g.packs = append(g.packs, o); o.Pack.Empty() {
+		return
+	}
+	at := slices.IndexFunc(g.codings, func(k coded) bool { return k.Coding == o.Pack.Coding })
+	if at < 0 {
+		at, g.codings = len(g.codings), append(g.codings, coded{Coding: o.Pack.Coding})
+	}
+	g.codings[at].slots = g.codings[at].slots.With(o.Pack.Slots())
+}
+
+// trim leaves the older packs up to a slot to the index.
+func (g *catalog) trim(entered wire.Slot) {
+	for len(g.packs) > recentPacks && g.packs[0].Pack.Last <= entered {
+		g.packs = g.packs[1:]
 	}
 }
 
-// striped has the slots of the packs in which a member has a stripe.
-func (g *catalog) striped(member uint8) (all spans.Set[wire.Slot]) {
-	for _, r := range g.runs {
-		if member < r.shards {
-			all = all.With(r.slots)
-		}
+// among returns the slots that pick gives for the coding of their own pack.
+func (g *catalog) among(pick func(wire.Coding) spans.Set[wire.Slot]) spans.Set[wire.Slot] {
+	var all []spans.Set[wire.Slot]
+	for _, k := range g.codings {
+		all = append(all, spans.InAtLeast(2, k.slots, pick(k.Coding)))
 	}
-	return all
+	return spans.InAtLeast(1, all...)
+}
+
+// striped has the slots of the packs in which a member has a stripe.
+func (g *catalog) striped(member uint8) spans.Set[wire.Slot] {
+	return g.among(func(coding wire.Coding) spans.Set[wire.Slot] {
+		if member >= coding.Shards {
+			return nil
+		}
+		return spans.Set[wire.Slot]{{Until: g.packed()}}
+	})
+}
+
+// has reports whether a slot is in a pack that is not empty.
+func (g *catalog) has(slot wire.Slot) bool {
+	return slices.ContainsFunc(g.codings, func(k coded) bool { return k.slots.Has(slot) })
 }
 
 func (g *catalog) newest() wire.CatalogEntry {
@@ -60,30 +86,61 @@ func (g *catalog) newest() wire.CatalogEntry {
 
 func (g *catalog) packed() wire.Slot { return g.newest().Pack.Last }
 
-// after returns the packs that end past a slot.
+// after returns the packs in memory that end past a slot.
 func (g *catalog) after(slot wire.Slot) []wire.CatalogEntry {
 	at, _ := slices.BinarySearchFunc(g.packs, slot+1, func(o wire.CatalogEntry, slot wire.Slot) int { return cmp.Compare(o.Pack.Last, slot) })
 	return g.packs[at:]
 }
 
-// find returns the pack that has a slot, or nil.
-func (g *catalog) find(slot wire.Slot) *wire.Pack {
-	if slot == 0 || slot > g.packed() {
-		return nil
+// entries gives done the first packs that end past a slot, at once if they are in memory. It gets none if the index cannot be read.
+func (c *Core) entries(after wire.Slot, most int, done func([]wire.CatalogEntry)) {
+	if g := &c.catalog; len(g.packs) == 0 || after+1 >= g.packs[0].Pack.First {
+		later := g.after(after)
+		done(later[:min(len(later), most)])
+	} else {
+		c.host.Entered(after, most, done)
 	}
-	return &g.after(slot - 1)[0].Pack
 }
 
-// After returns the ordered packs that end past a slot. The caller must not change them, and may read them in a Work.
-func (c *Core) After(slot wire.Slot) []wire.CatalogEntry { return slices.Clip(c.catalog.after(slot)) }
+// find is entries for the one pack that has a slot. done may get nil.
+func (c *Core) find(slot wire.Slot, done func(*wire.Pack)) {
+	g := &c.catalog
+	has := func(o wire.CatalogEntry) bool { return o.Pack.Slots().Has(slot) }
+	if at := slices.IndexFunc(g.found, has); at >= 0 {
+		done(new(g.found[at].Pack))
+		return
+	}
+	c.entries(slot-1, 1, func(found []wire.CatalogEntry) {
+		if len(found) == 0 || !has(found[0]) {
+			done(nil)
+			return
+		}
+		g.found = append(g.found[max(len(g.found)+1-recentPacks, 0):], found[0])
+		done(new(found[0].Pack))
+	})
+}
+
+// After returns the ordered packs past the last that the index has. The caller must not change them, and may read them in a Work.
+func (c *Core) After(entered wire.Slot) []wire.CatalogEntry {
+	return slices.Clip(c.catalog.after(entered))
+}
+
+// Forget follows the loss of the index. The node learns of every pack again, as with a new disk.
+func (c *Core) Forget() {
+	g := &c.catalog
+	if g.walk != nil {
+		g.walk.done = nil
+	}
+	*g, c.turns.ranges = catalog{told: map[uint8][]wire.CatalogEntry{}, serving: g.serving, walkedAt: c.ticks}, nil
+}
 
 // KnownThrough is a slot up to which the node knows of every pack that was ordered.
 func (c *Core) KnownThrough() wire.Slot { return c.catalog.through }
 
 // Needed is the most stripes that any ordered pack needs, or zero if there is none.
 func (c *Core) Needed() (needed uint8) {
-	for _, r := range c.catalog.runs {
-		needed = max(needed, r.needed)
+	for _, k := range c.catalog.codings {
+		needed = max(needed, k.Needed)
 	}
 	return needed
 }
@@ -191,10 +248,14 @@ func (c *Core) askCatalog() {
 	c.cfg.Send(&wire.AskCatalog{After: c.catalog.packed()}, c.members().Nodes...)
 }
 
-func (c *Core) serveCatalog(to wire.NodeID, m *wire.AskCatalog) {
-	if later := c.catalog.after(m.After); len(later) > 0 {
-		c.cfg.Send(&wire.Catalog{Entries: later[:min(len(later), wire.MaxCatalogEntries)]}, to)
+func (c *Core) serveCatalog(to uint8, m *wire.AskCatalog) {
+	if m.After >= c.catalog.packed() || !c.catalog.serving.Add(to) {
+		return
 	}
+	c.entries(m.After, wire.MaxCatalogEntries, func(later []wire.CatalogEntry) {
+		c.catalog.serving.Remove(to)
+		c.cfg.Send(&wire.Catalog{Entries: later}, c.members().Nodes[to])
+	})
 }
 
 // hearCatalog takes as many of a member's packs as enough others have named too. An honest one has them from a final block.

@@ -37,6 +37,7 @@ type holdings struct {
 	suspects []suspect // held stripes that are to be checked first
 	doubts   int       // the suspects that wait or are being checked
 	checking int
+	looking  bool // for the pack of the next check
 	// unexplained says that a held stripe could not be read, perhaps only because the archive was down.
 	unexplained bool
 	pause       int // in ticks, after such a failure
@@ -46,9 +47,11 @@ type holdings struct {
 }
 
 type suspect struct {
-	pack *wire.Pack
-	row  int
+	slot wire.Slot
+	row  int // of its pack, or anyRow
 }
+
+const anyRow = -1
 
 // HeldThrough is the slot up to which the node holds its stripe of each ordered pack that is not broken. It has no bound
 // if the node holds them all.
@@ -73,22 +76,26 @@ func (c *Core) ArchiveFault() bool {
 
 // recallHeld trusts what was held before the start once a few samples have passed, so that a start takes no longer with age.
 func (c *Core) recallHeld(through wire.Slot) {
-	later := c.catalog.after(through)
-	for i := range later {
-		c.owe(&later[i].Pack, true)
-	}
-	if held := c.catalog.packs[:len(c.catalog.packs)-len(later)]; len(held) > 0 {
-		picks := []int{0, len(held) - 1}
+	h, striped := &c.held, c.catalog.striped(c.position)
+	h.unheld = striped.Without(spans.Of(0, through))
+	h.unchecked, h.recount, c.turns.due = h.unheld, true, true
+	if held := striped.Without(h.unheld...); len(held) > 0 {
+		c.doubt(held[0].After+1, anyRow)
+		c.doubt(held[len(held)-1].Until, anyRow)
 		for range startSamples {
-			picks = append(picks, c.cfg.Rand().IntN(len(held)))
-		}
-		for _, i := range picks {
-			c.suspect(&held[i].Pack, c.anyRow(&held[i].Pack))
+			c.doubt(c.anyOf(held), anyRow)
 		}
 	}
 }
 
-func (c *Core) anyRow(p *wire.Pack) int { return c.cfg.Rand().IntN(max(pack.Rows(p), 1)) }
+// anyOf picks from a set that is not empty.
+func (c *Core) anyOf(slots spans.Set[wire.Slot]) wire.Slot {
+	at := wire.Slot(c.cfg.Rand().Uint64N(uint64(slots.Count())))
+	for ; at >= slots[0].Until-slots[0].After; slots = slots[1:] {
+		at -= slots[0].Until - slots[0].After
+	}
+	return slots[0].After + at + 1
+}
 
 // hasStripe is false for an empty pack, and for one from before the node's seat was added.
 func (c *Core) hasStripe(p *wire.Pack) bool { return c.position < p.Coding.Shards && !p.Empty() }
@@ -107,43 +114,58 @@ func (c *Core) owe(p *wire.Pack, signed bool) {
 	}
 }
 
-func (c *Core) isOrdered(p *wire.Pack) bool {
-	ordered := c.catalog.find(p.First)
-	return ordered != nil && *ordered == *p
-}
-
-// suspect follows a failed read of a stripe.
+// suspect follows a failed read of a stripe, which a peer may have made up.
 func (c *Core) suspect(p *wire.Pack, row int) {
-	h := &c.held
 	c.chunks.forget(p)
 	for o := range c.offers() {
 		o.shelved = o.shelved && o.pack != *p
 	}
-	if c.isOrdered(p) && c.hasStripe(p) && !h.unheld.Has(p.First) && h.doubts < 2+startSamples &&
-		!slices.ContainsFunc(h.suspects, func(s suspect) bool { return *s.pack == *p }) {
-		h.suspects, h.doubts, c.turns.due = append(h.suspects, suspect{p, row}), h.doubts+1, true
+	if c.hasStripe(p) && !c.held.unheld.Has(p.First) && c.held.doubts < 2+startSamples {
+		c.find(p.First, func(ordered *wire.Pack) {
+			if ordered != nil && *ordered == *p {
+				c.doubt(p.First, row)
+			}
+		})
+	}
+}
+
+func (c *Core) doubt(slot wire.Slot, row int) {
+	if h := &c.held; !h.unheld.Has(slot) && h.doubts < 2+startSamples && !slices.Contains(h.suspects, suspect{slot, row}) {
+		h.suspects, h.doubts, c.turns.due = append(h.suspects, suspect{slot, row}), h.doubts+1, true
 	}
 }
 
 func (c *Core) startChecks() {
-	for h := &c.held; h.checking < checksAtOnce; {
-		if len(h.suspects) > 0 {
-			s := h.suspects[0]
+	h := &c.held
+	lookUp := func(slot wire.Slot, check func(*wire.Pack)) {
+		h.looking = true
+		c.find(slot, func(p *wire.Pack) {
+			if h.looking = false; p != nil { // or else the next tick tries again
+				check(p)
+				c.startChecks()
+			}
+		})
+	}
+	switch {
+	case h.looking || h.checking >= checksAtOnce:
+	case len(h.suspects) > 0:
+		lookUp(h.suspects[0].slot, func(p *wire.Pack) {
+			c.check(p, h.suspects[0].row, true, func() { h.doubts-- })
 			h.suspects = h.suspects[1:]
-			c.check(s.pack, s.row, true, func() { h.doubts-- })
-		} else if len(h.unchecked) > 0 && c.ticks >= h.checkAfter {
-			p := c.catalog.find(h.unchecked[0].After + 1)
+		})
+	case len(h.unchecked) > 0 && c.ticks >= h.checkAfter:
+		lookUp(h.unchecked[0].After+1, func(p *wire.Pack) {
 			h.unchecked = h.unchecked.Without(p.Slots())
-			c.check(p, c.anyRow(p), false, func() {})
-		} else {
-			return
-		}
+			c.check(p, anyRow, false, func() {})
+		})
 	}
 }
 
 func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
 	h := &c.held
-	h.checking++
+	if h.checking++; row == anyRow {
+		row = c.cfg.Rand().IntN(pack.Rows(p))
+	}
 	var err error
 	c.cfg.Work(func() { err = c.shelf.check(p, row) }, func() {
 		h.checking, c.turns.due = h.checking-1, true
@@ -192,7 +214,16 @@ func (c *Core) startMending() {
 	if len(later) == 0 {
 		later = h.lacking
 	}
-	p := c.catalog.find(later[0].After + 1)
+	c.shelving = true
+	c.find(later[0].After+1, func(p *wire.Pack) {
+		if c.shelving = false; p != nil {
+			c.mend(p)
+		}
+	})
+}
+
+func (c *Core) mend(p *wire.Pack) {
+	h := &c.held
 	h.mended = p.Last
 	c.shelve(p, func(d *draft, done func(error)) { c.recode(p, d, c.rowsOfHolders(p), done) }, func(written bool, err error) {
 		if err != nil {

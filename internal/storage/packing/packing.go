@@ -26,6 +26,7 @@ package packing
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"harborline.example/harborline/internal/base/spans"
@@ -55,6 +56,10 @@ type Host interface {
 	Awaited() wire.Slot
 	// Signs reports whether the node has caught up, and can write.
 	Signs() bool
+	// EnteredTo is the last slot of the packs that the node's index has.
+	EnteredTo() wire.Slot
+	// Entered reads the first of those that end past a slot. done runs as a later event, and gets none after a failure.
+	Entered(after wire.Slot, most int, done func([]wire.CatalogEntry))
 	// Unpacked has the slots of ordered packs whose shards the node keeps all the same.
 	Unpacked() spans.Set[wire.Slot]
 	// AskOwn is that of retrieval.Nearby.
@@ -91,8 +96,8 @@ type Core struct {
 	vouching, shelving bool
 }
 
-// Start takes the packs that the node knew to be ordered, and the slot through which it held their stripes.
-func Start(cfg node.Config, host Host, ordered []wire.CatalogEntry, heldThrough wire.Slot) (*Core, error) {
+// Start takes the packs of the host's index, and the slot through which the node held their stripes.
+func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], heldThrough wire.Slot) (*Core, error) {
 	pace := cfg.Archiving.Packing
 	c := &Core{
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
@@ -107,8 +112,9 @@ func Start(cfg node.Config, host Host, ordered []wire.CatalogEntry, heldThrough 
 	if err := c.shelf.requireArchive(); err != nil {
 		return nil, err
 	}
-	for _, o := range ordered {
+	for o := range ordered {
 		c.catalog.add(o)
+		c.catalog.trim(o.Pack.Last)
 	}
 	c.recallHeld(heldThrough)
 	return c, c.clearDrafts()
@@ -141,7 +147,7 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 		case *wire.Shards:
 			c.fetcher.Receive(from, m)
 		case *wire.AskCatalog:
-			c.serveCatalog(from, m)
+			c.serveCatalog(member, m)
 		case *wire.Catalog:
 			c.hearCatalog(member, m.Entries)
 		case *wire.AskChunk:
@@ -155,6 +161,7 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 // Tick does the chores that wait for time.
 func (c *Core) Tick() {
 	c.ticks++
+	c.catalog.trim(c.host.EnteredTo())
 	c.askPacked()
 	c.reviewBlockAsks()
 	c.reviewRanges()

@@ -612,3 +612,22 @@ func TestPruningDeletesOnlyWhatPacksCover(t *testing.T) {
 	r.nodes[2].Wipe()
 	r.readBack()
 }
+
+func TestANodeWhoseIndexIsDamagedLearnsOfItsOldPacksAgain(t *testing.T) {
+	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots = 4 })
+	r.release(2, 1000)
+	r.await("the first packs have left memory", func() bool { return len(r.packs) > 40 })
+	n := r.nodes[0]
+	r.rotten = true
+	r.await("it makes a new index", func() bool { return sum("storage_reindexes_total", n) > 0 })
+	r.rotten = false
+	r.Run(time.Second)
+	r.awaitReady()
+	r.Run(10 * time.Second)
+	r.restart(n)
+	r.awaitReady()
+	require.Zero(t, sum("storage_reindexes_total", n)+sum("packs_repaired_total", n))
+	r.nodes[2].Wipe()
+	r.nodes[3].Wipe()
+	r.readBack()
+}

@@ -109,7 +109,7 @@ func (all *parts) tick() {
 
 // gatherChecking is gather, and also reads the node's own chunk of the row. An audit asks every node, and so has all stripes read.
 func (c *Core) gatherChecking(p *wire.Pack, row int, wanted []uint8, done func([]pack.Chunk)) {
-	if c.hasStripe(p) && !slices.Contains(wanted, c.position) && c.isOrdered(p) && !c.held.unheld.Has(p.First) {
+	if c.hasStripe(p) && !slices.Contains(wanted, c.position) && !c.held.unheld.Has(p.First) {
 		c.readChunk(p, pack.Address{Stripe: c.position, Row: row}, func(*pack.Chunk) {})
 	}
 	c.gather(p, row, wanted, done)

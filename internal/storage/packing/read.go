@@ -23,7 +23,7 @@ type reads struct {
 	requests int
 	bySender map[wire.NodeID]int
 	parts    parts
-	// loose are the packs on the shelf that the catalog lacks. listed has the folders that were searched for them, or are being.
+	// loose are the packs on the shelf that have unpacked slots. listed has the folders that were searched for them, or are being.
 	loose     []wire.Pack
 	listed    map[string]bool
 	listedFor spans.Set[wire.Slot] // the host's unpacked slots at that time
@@ -39,21 +39,18 @@ func (c *Core) unpacked() spans.Set[wire.Slot] {
 }
 
 func (c *Core) noteLoose(p wire.Pack) {
-	if r := &c.reads; c.unpacked().Overlaps(p.Slots()) && !c.isOrdered(&p) && p.Coding.Group == c.group && !slices.Contains(r.loose, p) {
+	if r := &c.reads; c.unpacked().Overlaps(p.Slots()) && p.Coding.Group == c.group && !slices.Contains(r.loose, p) {
 		r.loose = append(r.loose, p)
 	}
 }
 
 func (c *Core) dropLoose() {
 	unpacked := c.unpacked()
-	c.reads.loose = slices.DeleteFunc(c.reads.loose, func(p wire.Pack) bool { return c.isOrdered(&p) || !unpacked.Overlaps(p.Slots()) })
+	c.reads.loose = slices.DeleteFunc(c.reads.loose, func(p wire.Pack) bool { return !unpacked.Overlaps(p.Slots()) })
 }
 
-// packsOf returns the packs that may have a slot. The first question about a folder has it searched, and its asker tries again.
-func (c *Core) packsOf(slot wire.Slot) (packs []wire.Pack) {
-	if p := c.catalog.find(slot); p != nil && !p.Empty() {
-		packs = append(packs, *p)
-	}
+// looseOf returns those that have a slot. The first question about a folder has it searched, and its asker tries again.
+func (c *Core) looseOf(slot wire.Slot) []wire.Pack {
 	r, folder, unpacked := &c.reads, folderOf(slot), c.unpacked()
 	if now := c.host.Unpacked(); !slices.Equal(now, r.listedFor) {
 		r.listedFor = now
@@ -74,7 +71,7 @@ func (c *Core) packsOf(slot wire.Slot) (packs []wire.Pack) {
 			}
 		})
 	}
-	return append(packs, slices.DeleteFunc(slices.Clone(r.loose), func(p wire.Pack) bool { return !p.Slots().Has(slot) })...)
+	return slices.DeleteFunc(slices.Clone(r.loose), func(p wire.Pack) bool { return !p.Slots().Has(slot) })
 }
 
 // Striped finds the packs of some slots whose stripes the node has, with or without a certificate, unless it knows them to be damaged.
@@ -85,7 +82,7 @@ func (c *Core) Striped(slots spans.Set[wire.Slot], done func([]wire.Pack, error)
 		for _, p := range found {
 			c.noteLoose(p)
 		}
-		done(slices.DeleteFunc(found, func(p wire.Pack) bool { return c.isOrdered(&p) && c.held.lost.Has(p.First) }), err)
+		done(slices.DeleteFunc(found, func(p wire.Pack) bool { return c.held.lost.Has(p.First) }), err)
 	})
 }
 
@@ -102,7 +99,7 @@ type request struct {
 func (c *Core) Complete(from wire.NodeID, names []wire.SectionName, answers []wire.ShardAnswer, done func()) {
 	r, q := &c.reads, &request{names: names, answers: answers, found: map[int]*pack.Section{}}
 	for i := range answers {
-		if len(answers[i].Shards) == 0 && len(c.packsOf(names[i].Slot)) > 0 {
+		if len(answers[i].Shards) == 0 && (len(c.looseOf(names[i].Slot)) > 0 || c.catalog.has(names[i].Slot)) {
 			q.left = append(q.left, i)
 		}
 	}
@@ -160,7 +157,19 @@ func (c *Core) lookUp(q *request, done func()) {
 			try(packs[1:])
 		})
 	}
-	try(c.packsOf(q.names[i].Slot))
+	loose := c.looseOf(q.names[i].Slot)
+	if !c.catalog.has(q.names[i].Slot) {
+		try(loose)
+		return
+	}
+	c.find(q.names[i].Slot, func(ordered *wire.Pack) {
+		if ordered == nil {
+			q.answers[i].Cause = wire.StorageBusy
+			try(loose)
+		} else {
+			try(slices.Insert(slices.DeleteFunc(loose, func(p wire.Pack) bool { return p == *ordered }), 0, *ordered))
+		}
+	})
 }
 
 // code belongs in a Work. The asker checks the shards against the log, like any others.

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/kv"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/protocol/dispersal"
@@ -36,6 +38,8 @@ type rig struct {
 	cfg     node.Config // the gateway's
 	fetcher *retrieval.Fetcher
 	hear    func(from wire.NodeID, m wire.Message) // or nil
+
+	rotten bool // the first storage node's index
 
 	head    wire.Slot
 	batches []*batch
@@ -63,7 +67,7 @@ func newRig(t *testing.T, size int, edits ...func(*sim.Node)) *rig {
 		case wire.RoleSequencer:
 			r.Add(id, sequencer.Start)
 		case wire.RoleStorage:
-			n := r.Add(id, storage.Start)
+			n := r.Add(id, r.startStorage)
 			n.Archiving = node.Archiving{
 				Archive: sim.NewArchive(), SegmentBytes: 64 << 10, Packing: node.Packing{RangeSlots: rangeSlots, Patience: patience},
 			}
@@ -81,6 +85,28 @@ func newRig(t *testing.T, size int, edits ...func(*sim.Node)) *rig {
 	r.gateway = r.Node(network.Gateways().Nodes[0])
 	r.awaitReady()
 	return r
+}
+
+func (r *rig) startStorage(cfg node.Config) (node.Core, error) {
+	if open := cfg.OpenStore; cfg.Self.Index == 0 {
+		cfg.OpenStore = func(name string) (kv.Store, error) {
+			store, err := open(name)
+			return rotting{store, &r.rotten}, err
+		}
+	}
+	return storage.Start(cfg)
+}
+
+type rotting struct {
+	kv.Store
+	now *bool
+}
+
+func (s rotting) Scan(low, high []byte, visit func(key, value []byte) bool) error {
+	if *s.now {
+		return disklog.ErrCorrupt
+	}
+	return s.Store.Scan(low, high, visit)
 }
 
 func (r *rig) script(cfg node.Config) (node.Core, error) {

@@ -3,11 +3,9 @@ package packing
 import (
 	"cmp"
 	"path"
-	"slices"
 
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
-	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -28,7 +26,7 @@ const (
 type watch struct {
 	probing, listing bool
 	unanswered       int       // ticks since a probe began, without an answer since
-	listFrom         wire.Slot // a slot of the next folder, or zero to begin anywhere
+	listFrom         wire.Slot // the first of the next step, or zero to begin anywhere
 	// moveAfter is the tick from which to look for a stripe on the disk that the archive could take.
 	moveAfter int
 }
@@ -45,68 +43,68 @@ func (c *Core) watchShelf() {
 	}
 	samples := cmp.Or(c.cfg.Archiving.ScrubBytes, disklog.DefaultScrubBytes) / sampleBytes
 	if c.ticks%max(dayTicks/int(max(samples, 1)), 1) == 0 && c.held.checking < checksAtOnce {
-		if p := c.anyHeld(); p != nil {
-			c.check(p, c.anyRow(p), true, func() {})
-			c.listFolder(cmp.Or(w.listFrom, p.First))
-		}
+		c.anyHeld(func(p *wire.Pack) {
+			if p != nil {
+				c.check(p, anyRow, true, func() {})
+				c.listFolder(cmp.Or(w.listFrom, p.First))
+			}
+		})
 	}
 	c.startMoving()
 }
 
-// anyHeld returns a pack whose stripe counts as held, or nil. Each slot is as likely as any other.
-func (c *Core) anyHeld() *wire.Pack {
-	held := c.catalog.striped(c.position).Without(c.held.unheld...)
-	if len(held) == 0 {
-		return nil
+// anyHeld finds a pack whose stripe counts as held. Each slot is as likely as any other. done may get nil.
+func (c *Core) anyHeld(done func(*wire.Pack)) {
+	if held := c.catalog.striped(c.position).Without(c.held.unheld...); len(held) > 0 {
+		c.find(c.anyOf(held), done)
+	} else {
+		done(nil)
 	}
-	at := wire.Slot(c.cfg.Rand().Uint64N(uint64(held.Count())))
-	for ; at >= held[0].Until-held[0].After; held = held[1:] {
-		at -= held[0].Until - held[0].After
-	}
-	return c.catalog.find(held[0].After + at + 1)
 }
 
 func (c *Core) probe() {
-	w, p := &c.watch, c.anyHeld()
-	if p == nil {
-		w.unanswered = 0
-		return
-	}
-	w.probing, w.unanswered = true, max(w.unanswered, 1)
-	var err error
-	c.cfg.Work(func() { err = c.shelf.probe(p) }, func() {
-		if w.probing = false; err == nil || isDamage(err) {
-			w.unanswered = 0
+	w := &c.watch
+	w.probing = true
+	c.anyHeld(func(p *wire.Pack) {
+		if p == nil {
+			w.probing, w.unanswered = false, 0
+			return
 		}
-		if isDamage(err) {
-			c.suspect(p, 0)
-		}
+		w.unanswered = max(w.unanswered, 1)
+		var err error
+		c.cfg.Work(func() { err = c.shelf.probe(p) }, func() {
+			if w.probing = false; err == nil || isDamage(err) {
+				w.unanswered = 0
+			}
+			if isDamage(err) {
+				c.doubt(p.First, anyRow)
+			}
+		})
 	})
 }
 
-// listFolder takes a step of the round.
-func (c *Core) listFolder(slot wire.Slot) {
-	w, first := &c.watch, (slot-1)/folderSlots*folderSlots+1
+// listFolder takes a step of the round: the packs from a slot on, as far as they are in its folder.
+func (c *Core) listFolder(from wire.Slot) {
+	w, folder := &c.watch, folderOf(from)
 	if w.listing {
 		return
 	}
-	packs := c.catalog.after(first - 1)
-	if end := slices.IndexFunc(packs, func(o wire.CatalogEntry) bool { return o.Pack.First >= first+folderSlots }); end >= 0 {
-		packs, w.listFrom = packs[:end], first+folderSlots
-	} else {
-		w.listFrom = 1
-	}
 	w.listing = true
-	var files map[string]node.ArchivedFile
-	var err error
-	c.cfg.Work(func() { files, err = c.shelf.files(folderOf(first)) }, func() {
-		w.listing = false
-		for i := 0; i < len(packs) && err == nil; i++ {
-			p := &packs[i].Pack
-			if file := files[path.Base(nameOf(p))]; p.First >= first && (file.Size < leastFileBytes(p) || file.Locked) {
-				c.suspect(p, pack.Rows(p)-1)
+	c.entries(from-1, wire.MaxCatalogEntries, func(packs []wire.CatalogEntry) {
+		var files map[string]node.ArchivedFile
+		var err error
+		c.cfg.Work(func() { files, err = c.shelf.files(folder) }, func() {
+			for i := 0; i < len(packs) && folderOf(packs[i].Pack.First) == folder; i++ {
+				p := &packs[i].Pack
+				if file := files[path.Base(nameOf(p))]; err == nil && c.hasStripe(p) && (file.Size < leastFileBytes(p) || file.Locked) {
+					c.doubt(p.First, anyRow)
+				}
+				from = p.Last + 1
 			}
-		}
+			if w.listing, w.listFrom = false, from; from+recentPacks*c.rangeSlots > c.catalog.packed() { // or it would only follow the newest
+				w.listFrom = 1
+			}
+		})
 	})
 }
 
