@@ -13,9 +13,14 @@ import (
 // and never less than under the usual quorums: 5 in a group of 12, 3 in one of 6 or 7, and 2 in one of 4 or 5.
 func Margin(group *wire.Committee) int { return MarginAt(group.Size(), group.Thresholds) }
 
-// MarginAt is the Margin of a group while it has some size.
+// MarginAt is the Margin of a group while it has some size. It is that of any smaller group too, since a pack may have batches from
+// before the group grew: 13 nodes bear 5, though their new batches bear only 4.
 func MarginAt(size int, t wire.Thresholds) int {
-	return max(batchMargin(size, t), batchMargin(size, wire.Bounds{}.At(size)))
+	margin := batchMargin(size, t)
+	for smaller := 1; smaller <= size; smaller++ {
+		margin = max(margin, batchMargin(smaller, wire.Bounds{}.At(smaller)))
+	}
+	return margin
 }
 
 func batchMargin(size int, t wire.Thresholds) int {

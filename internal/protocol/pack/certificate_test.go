@@ -44,7 +44,7 @@ func certify(n *wire.Network, coding wire.Coding, signers int) *wire.PackCertifi
 }
 
 func TestTheMarginsAreTheManuals(t *testing.T) {
-	for size, want := range map[int]int{1: 0, 4: 2, 5: 2, 6: 3, 7: 3, 8: 3, 12: 5} {
+	for size, want := range map[int]int{1: 0, 4: 2, 5: 2, 6: 3, 7: 3, 8: 3, 9: 4, 10: 4, 12: 5, 13: 5} {
 		require.Equal(t, want, pack.Margin(withStorage(size).Group(0)), "a group of %d", size)
 	}
 	for _, n := range []*wire.Network{withStorage(12), sim.InThreeZones()} {

@@ -30,6 +30,7 @@ func (d *disaster) enterEra(next *wire.Network) {
 	if len(era.Kept.Tail) > 0 {
 		d.saw("disaster/a notarized block is kept")
 	}
+	d.packs.endEra()
 	d.registry.Adopt(next)
 	if era.Unwitnessed {
 		d.saw("disaster/clients get the era by hand")

@@ -39,7 +39,8 @@ type machine struct {
 	*sim.Node
 	liar *liar // nil if it is honest
 	// learnt is the registry of its latest start.
-	learnt *wire.Network
+	learnt    *wire.Network
+	startedIn sig.Hash // the era
 	// lives has the metrics of each start.
 	lives     []*prometheus.Registry
 	startedAt time.Duration
@@ -201,7 +202,7 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 	}
 	m.Node = r.Add(id, func(cfg node.Config) (node.Core, error) {
 		m.lives, m.diskFailed = append(m.lives, m.Metrics), false
-		m.learnt = cfg.Network
+		m.learnt, m.startedIn = cfg.Network, cfg.Network.Era()
 		m.startedAt, m.wasReady = r.Elapsed(), false
 		r.holds(progressReturns, len(m.lives) <= maxLives, "%s has started %d times", m, len(m.lives))
 		if r.isShared(cfg.Key.Public()) {

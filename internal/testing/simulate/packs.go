@@ -45,7 +45,9 @@ type packing struct {
 	settings node.Packing
 	archives bool
 	plot     plot
-	lacks    map[wire.NodeID]spans.Set[wire.Slot] // what each storage node has last said
+	// lost has how far the eras that have ended were packed, on which their nodes go on relying.
+	lost  map[sig.Hash]map[uint8]wire.Slot
+	lacks map[wire.NodeID]spans.Set[wire.Slot] // what each storage node has last said
 }
 
 // packedLog is what the checks need of the final log.
@@ -70,7 +72,7 @@ func (r *run) drawPacks() {
 	if !hasPacks(r.result.Seed) {
 		return
 	}
-	r.packs = &packing{run: r, archives: r.Chance(0.6), lacks: map[wire.NodeID]spans.Set[wire.Slot]{}}
+	r.packs = &packing{run: r, archives: r.Chance(0.6), lost: map[sig.Hash]map[uint8]wire.Slot{}, lacks: map[wire.NodeID]spans.Set[wire.Slot]{}}
 	r.packs.settings = node.Packing{RangeSlots: pick[wire.Slot](r, 8, 16, 32, 64), Patience: pick(r, time.Second, 2*time.Second)}
 	r.result.Setup += fmt.Sprintf(", packs of %d slots", r.packs.settings.RangeSlots)
 	if r.packs.archives {
@@ -190,6 +192,12 @@ func (l *finalLog) notePacks(block *wire.Block) {
 	}
 }
 
+func (p *packing) endEra() {
+	if p != nil {
+		p.lost[p.registry.Era()] = maps.Clone(p.log.packed.through)
+	}
+}
+
 // noteLostPacks counts what an era's beginning takes from the slots that it keeps.
 func (l *finalLog) noteLostPacks(kept wire.Slot) {
 	for _, o := range l.packed.packs {
@@ -254,13 +262,13 @@ func hasShards(m *machine, b orderedBatch, but string) bool {
 // checkRemoval holds each deletion to the rule, whether or not the node would repair its mistake. Nothing is owed of a batch that
 // was given up. A node of an earlier era goes by that era's packs.
 func (p *packing) checkRemoval(m *machine, path string) {
-	if m.liar != nil || !strings.Contains(path, "/shards/") || !disklog.IsSegment(filepath.Base(path)) || m.learnt.Era() != p.registry.Era() ||
-		!slices.Contains(m.Disk.Files(), path) {
+	if m.liar != nil || !strings.Contains(path, "/shards/") || !disklog.IsSegment(filepath.Base(path)) || !slices.Contains(m.Disk.Files(), path) {
 		return
 	}
 	file, group := m.Disk.ReadFile(path), p.groupOf(m.ID)
+	packed := max(p.log.packed.through[group], p.lost[m.startedIn][group])
 	for _, b := range p.log.packed.batches {
-		if b.coding.Group == group && b.slot > p.log.packed.through[group] && p.registry.GivenUp(b.slot, group, b.root) == 0 && bytes.Contains(file, b.root[:]) {
+		if b.coding.Group == group && b.slot > packed && p.registry.GivenUp(b.slot, group, b.root) == 0 && bytes.Contains(file, b.root[:]) {
 			p.holds(shardsStay, hasShards(m, b, path), "%s deletes its shards of slot %d, which no ordered pack has", m, b.slot)
 		}
 	}
