@@ -61,7 +61,7 @@ func (n *Node) planPacks(r *round) {
 		packedTo = r.packs[len(r.packs)-1].Pack.Last
 	}
 	r.striped, r.readable = min(packedTo, n.packs.HeldThrough()), n.packs.Readable()
-	if u := &n.upkeep; n.mustUnpack() && u.compactAt == 0 && len(u.emptied) == 0 { // or else their shards may be on their way out
+	if n.mustUnpack() && n.upkeep.idle() { // or else their shards may be on their way out
 		for _, s := range n.packs.Broken() {
 			r.broken = r.broken.With(slots{After: max(s.After, n.seatAdded()), Until: max(s.Until, n.seatAdded())})
 		}

@@ -3,13 +3,15 @@ package storage
 import (
 	"cmp"
 	"math"
+	"slices"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// Shards leave a node in one way: release deletes a segment that compact has gone through. That has copied each of its records, unless
+// Shards leave a node in one way: release deletes a segment that skim or compact has gone through. Each of its records has been copied, unless
 //
 //   - the index has another record of its batch;
 //   - the slot that ordered it is releasable; or
@@ -62,6 +64,39 @@ func (n *Node) keptFrom() disklog.Segment {
 		return next
 	}
 	return next - disklog.Segment(min(int64(next), 1+n.cfg.Archiving.KeepBytes/int64(n.log.SegmentBytes())))
+}
+
+// skim empties the wasteful segments in which the index has only releasable batches, without reading them. It leaves the others to compact.
+func (n *Node) skim() {
+	u := &n.upkeep
+	if u.skimming = !n.books.broken; !u.skimming {
+		return
+	}
+	segments, releasable := u.wasteful, n.books.checkpoint.releasable(n.packs.Readable())
+	released, mixed := make([][]archived, len(segments)), make([]bool, len(segments))
+	n.readIndex(func(x *index) error {
+		return scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
+			if i, found := slices.BinarySearch(segments, l.At.Segment()); found && l.Slot != 0 && releasable.Has(l.Slot) {
+				released[i] = append(released[i], archived{root: sig.Hash(key[1:]), at: l.At})
+			} else if found {
+				mixed[i] = true
+			}
+			return true
+		})
+	}, func(err error) {
+		u.skimming, u.wasteful = false, nil
+		onDisk := n.log.Segments()
+		for i := 0; i < len(segments) && err == nil; i++ {
+			if mixed[i] {
+				u.wasteful = append(u.wasteful, segments[i])
+			} else if n.mayEmpty(segments[i], onDisk) {
+				n.forgetReleased(released[i])
+				u.emptied = append(u.emptied, segments[i])
+			}
+		}
+		n.nextCompaction()
+		n.releaseOn()
+	})
 }
 
 // releaseOn takes the next step without waiting for a tick. Every segment goes this way, so small ones could not keep up otherwise.

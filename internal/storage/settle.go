@@ -98,6 +98,7 @@ type round struct {
 	freed        []disklog.Segment // of the emptied
 	complete     wire.Slot
 	wasteful     []disklog.Segment
+	arePacked    bool     // those, as far as their usage shows
 	sealed       bool     // the last segment, so that it can be compacted
 	settlings    []*batch // the originals of held
 }

@@ -34,6 +34,7 @@ type upkeep struct {
 	scrubRate         int
 	scrubAfter        time.Time
 
+	skimming  bool
 	wasteful  []disklog.Segment // to be copied next
 	compactAt disklog.Position  // zero unless a segment is being copied
 	emptied   []disklog.Segment // copied, and waiting for a round to delete them
@@ -76,7 +77,7 @@ func (x *index) wasteful(log *disklog.Log, r *round) (found []disklog.Segment, _
 		switch {
 		case segment <= x.checkpoint.Folded || !x.spares(&x.checkpoint, u, r.oldReceiptsExpired):
 		case packed && len(found) < releasesAtOnce:
-			found = append(found, segment)
+			found, r.arePacked = append(found, segment), true
 		case len(found) == 0 && due && u.worthCompacting(log, segment):
 			return []disklog.Segment{segment}, err
 		}
@@ -97,18 +98,28 @@ func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
 func (n *Node) flushed(r *round) {
 	u := &n.upkeep
 	u.settled, u.emptied = r.from.Segment(), u.emptied[min(len(r.emptied), len(u.emptied)):]
-	if u.compactAt == 0 && len(u.emptied) == 0 {
-		u.wasteful = r.wasteful
+	if !u.idle() {
+		return
+	} else if u.wasteful = r.wasteful; r.arePacked {
+		n.skim()
+	} else {
 		n.nextCompaction()
 	}
 }
 
-// nextCompaction takes only what is settled. Compacting reads only the disk, and would take an archived segment for an empty one.
+// idle reports whether no shard is on its way out.
+func (u *upkeep) idle() bool { return !u.skimming && u.compactAt == 0 && len(u.emptied) == 0 }
+
+// mayEmpty holds only for a segment that is settled. Compacting reads only the disk, and would take an archived one for empty.
+func (n *Node) mayEmpty(segment disklog.Segment, onDisk []disklog.Segment) bool {
+	return segment < n.upkeep.settled && !n.archiver.Moving(segment) && slices.Contains(onDisk, segment) && !n.mustUnpack()
+}
+
 func (n *Node) nextCompaction() {
 	u, onDisk := &n.upkeep, n.log.Segments()
-	for u.compactAt = 0; u.compactAt == 0 && len(u.wasteful) > 0 && !n.mustUnpack(); u.wasteful = u.wasteful[1:] {
-		if segment := u.wasteful[0]; segment < u.settled && !n.archiver.Moving(segment) && slices.Contains(onDisk, segment) {
-			u.compactAt = segment.Start()
+	for u.compactAt = 0; u.compactAt == 0 && len(u.wasteful) > 0; u.wasteful = u.wasteful[1:] {
+		if n.mayEmpty(u.wasteful[0], onDisk) {
+			u.compactAt = u.wasteful[0].Start()
 		}
 	}
 }

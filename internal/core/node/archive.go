@@ -61,6 +61,8 @@ type Archiving struct {
 
 // Packing is the pace at which a storage node turns history into packs.
 type Packing struct {
+	// Pause lets a Work wait, so that its writes do not come all at once. It may be nil.
+	Pause func(time.Duration)
 	// RangeSlots and Patience replace the usual length of a pack and of a builder's turn, unless they are zero. Only tests set them.
 	// RangeSlots must be a power of two, and the same in all nodes.
 	RangeSlots wire.Slot

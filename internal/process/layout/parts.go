@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -125,8 +126,9 @@ func read(dir string) (f *Folder, next bool, err error) {
 // Archiving opens the archive of the folder's settings, if they have one. Each seat of each network has a part of its
 // own there.
 func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
+	packing := node.Packing{Pause: time.Sleep}
 	if f.Settings.Archive == nil {
-		return a, nil
+		return node.Archiving{Packing: packing}, nil
 	}
 	if f.Self.Role == wire.RoleGateway {
 		return a, fmt.Errorf("%s: archive: a gateway stores nothing; remove the table", SettingsPath(f.Dir))
@@ -141,7 +143,7 @@ func (f *Folder) Archiving(ctx context.Context) (a node.Archiving, err error) {
 	if a, err = f.Settings.Archive.Open(ctx, f.Home, f.Self, prefixOf); err != nil {
 		return a, fmt.Errorf("%s: %w", SettingsPath(f.Home), err)
 	}
-	if f.Network.Genesis.Drill { // whose settings may still name the real network's archive
+	if a.Packing = packing; f.Network.Genesis.Drill { // whose settings may still name the real network's archive
 		a.Archive, a.PartOf = archive.Overlay(ctx, a.Archive, DrillArchiveDir(f.Dir)), nil
 	}
 	return a, nil

@@ -13,7 +13,9 @@ const (
 	// A pack ends before its range does once it has largeBytes. Its last slot and its open frames cannot take it past mostBytes.
 	largeBytes, mostBytes = 2 << 30, 8 << 30
 	// A build fetches aheadBytes of sections before it has taken them in, and counts each for itemBytes more. It asks for blocksBytes at once.
-	aheadBytes, itemBytes, blocksBytes = 16 << 20, 1 << 10, 512 << 10
+	aheadBytes, itemBytes, blocksBytes = 4 << 20, 1 << 10, 512 << 10
+	// It takes in stepBytes at a time, and asks for as many more. Larger bursts of reads hold up the members' receipts.
+	stepBytes = 512 << 10
 )
 
 // build makes the draft of one range. It leaves out the sections of batches that the admins have given up, so nodes keep their shards of those.
@@ -150,14 +152,14 @@ func (b *build) enqueue(block *wire.FinalBlock) {
 
 // takeIn adds the items that are ready, and offers the pack if that ends it.
 func (c *Core) takeIn(b *build) {
-	count := slices.IndexFunc(b.queue[:b.launched], func(it *item) bool { return it.want != nil })
-	if count < 0 {
-		count = b.launched
+	count := 0
+	for bytes := 0; count < b.launched && b.queue[count].want == nil && bytes < stepBytes; count++ {
+		bytes += b.queue[count].cost()
 	}
 	ready, spare := slices.Clone(b.queue[:count]), c.host.Spare()
 	var err error
 	c.cfg.LongWork(func() {
-		if err = errNoRoom; spare > 2*aheadBytes {
+		if err = errNoRoom; spare > 2*wire.MaxBatchBytes+2*aheadBytes {
 			err = b.draft.write(func() error { return b.add(ready) })
 		}
 	}, func() {

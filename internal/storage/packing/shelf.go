@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,6 +34,9 @@ const (
 	folderSlots = 1 << 20
 	// readBackRows are read at a time.
 	readBackRows = 64
+	// All members store their stripes at once, and a sync waits for what the disk has just taken. So a stripe goes out in steps of
+	// writeBytes over writeTime, which is under half of a range at the peak. One under leastPacedBytes takes less time.
+	writeBytes, writeTime, leastPacedBytes = 256 << 10, 3 * time.Second, 32 << 20
 	// archivedMark is a file on the disk, which is there before any stripe goes to the archive.
 	archivedMark = "stripes-are-archived"
 )
@@ -120,14 +124,15 @@ func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 }
 
 // put stores a finished draft of the node's stripe. A file on the disk is replaced there, since it would hide the archive's.
-func (s shelf) put(d *draft, toArchive bool) error {
+func (s shelf) put(d *draft, toArchive bool, pause func(time.Duration)) error {
 	stripe, err := s.fs.Open(d.path)
 	if err != nil {
 		return err
 	}
 	defer stripe.Close()
 	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
-	name, content := nameOf(&d.pack), io.NewSectionReader(whole, 0, headerBytes+d.size+int64(len(whole.tail)))
+	name, size := nameOf(&d.pack), headerBytes+d.size+int64(len(whole.tail))
+	content := io.NewSectionReader(paced{whole, max(size, leastPacedBytes), pause}, 0, size)
 	if _, err := s.fs.Stat(s.onDisk(name)); errors.Is(err, fs.ErrNotExist) && toArchive && s.archive != nil {
 		return s.upload(name, content)
 	}
@@ -135,9 +140,30 @@ func (s shelf) put(d *draft, toArchive bool) error {
 		return err
 	}
 	return durable.Replace(s.fs, s.onDisk(name), func(file vfs.File) error {
-		_, err := io.Copy(file, content)
-		return err
+		for written := int64(0); written < size; written += writeBytes {
+			if _, err := io.CopyN(file, content, min(size-written, writeBytes)); err != nil {
+				return err
+			} else if _, err := file.SyncTo(min(size, written+writeBytes)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
+}
+
+// paced takes writeTime to read so many bytes, unless pause is nil.
+type paced struct {
+	io.ReaderAt
+	bytes int64
+	pause func(time.Duration)
+}
+
+// ReadAt pauses once for each writeBytes, since shorter pauses take longer than they should.
+func (p paced) ReadAt(buf []byte, offset int64) (int, error) {
+	if steps := (offset+int64(len(buf)))/writeBytes - offset/writeBytes; p.pause != nil && steps > 0 {
+		p.pause(time.Duration(steps) * (writeTime * writeBytes / time.Duration(p.bytes)))
+	}
+	return p.ReaderAt.ReadAt(buf, offset)
 }
 
 func (s shelf) upload(name string, content *io.SectionReader) error {

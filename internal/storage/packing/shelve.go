@@ -58,11 +58,14 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 				end(false, err)
 				return
 			}
-			d := c.newDraft(c.position, 1)
+			d, pause := c.newDraft(c.position, 1), c.cfg.Archiving.Packing.Pause
+			if len(c.turns.ranges) > openRanges/2 || len(c.held.lacking) > 0 { // there is no time to spare
+				pause = nil
+			}
 			fill(d, func(err error) {
 				c.cfg.LongWork(func() {
 					if err == nil {
-						err = c.shelf.put(d, allowed)
+						err = c.shelf.put(d, allowed, pause)
 					}
 					if err == nil {
 						err = c.shelf.readBack(p)

@@ -9,7 +9,7 @@ import (
 )
 
 // flightChunks of a transfer are fetched before they are written.
-const flightChunks = 64
+const flightChunks = 16
 
 var errNoChunk = errors.New("a chunk could not be had in time")
 
