@@ -3,8 +3,10 @@ package history
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/merkle"
@@ -13,13 +15,14 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// The log has three kinds of entry, each named by its first byte. A block is pieces, compressed with S2: either some
+// The log has three kinds of entry, each named by its first byte. A block is pieces, compressed with Zstandard: either some
 // records of at most one page, or one page of a larger record. A commit follows the blocks of one Add, and has their
 // number and the coverage with them. Blocks without a commit do not count. A chunk is a part of an archived table.
 const (
-	tagBlock  = 1
-	tagCommit = 2
-	tagChunk  = 3
+	tagS2Block = 1 // as releases up to 0.5.0 compressed it, which takes an eighth more
+	tagCommit  = 2
+	tagChunk   = 3
+	tagBlock   = 4
 	// blockBytes ends a block. A lookup reads one.
 	blockBytes = 64 << 10
 	// pieceBytes is the most that a piece takes without its outcomes.
@@ -106,7 +109,7 @@ func newPacker(records []*Record) *packer {
 	}
 	size = min(size, 2*blockBytes)
 	return &packer{
-		raw: make([]byte, 0, size), packed: make([]byte, 0, s2.MaxEncodedLen(size)),
+		raw: make([]byte, 0, size), packed: make([]byte, 0, size),
 		entries: make([]entry, 0, entries),
 	}
 }
@@ -130,7 +133,7 @@ func (w *packer) add(r *Record) {
 
 func (w *packer) cut() {
 	if len(w.raw) > 0 {
-		w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
+		w.packed = encoder().EncodeAll(w.raw, w.packed[:0])
 		w.blocks = append(w.blocks, block{append([]byte{tagBlock}, w.packed...), slices.Concat(w.keys, []key{w.last})})
 		w.raw, w.keys = w.raw[:0], w.keys[:0]
 	}
@@ -138,11 +141,34 @@ func (w *packer) cut() {
 
 var errBlock = errors.New("the entry is not a block")
 
-func unpack(data []byte) (pieces []piece, err error) {
-	if len(data) == 0 || data[0] != tagBlock {
+// The log's checksums cover each block. Neither of these starts a goroutine, since it is given no stream, and their options are valid.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithWindowSize(2*blockBytes), zstd.WithAllLitEntropyCompression(true))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(disklog.MaxRecordBytes))
+		return d
+	})
+)
+
+func isBlock(data []byte) bool {
+	return len(data) > 0 && (data[0] == tagBlock || data[0] == tagS2Block)
+}
+
+func expand(data []byte) ([]byte, error) {
+	if !isBlock(data) {
 		return nil, errBlock
+	} else if data[0] == tagS2Block {
+		return s2.Decode(nil, data[1:])
 	}
-	for data, err = s2.Decode(nil, data[1:]); len(data) > 0 && err == nil; {
+	return decoder().DecodeAll(data[1:], nil)
+}
+
+func unpack(data []byte) (pieces []piece, err error) {
+	for data, err = expand(data); len(data) > 0 && err == nil; {
 		pieces = append(pieces, piece{})
 		data, err = codec.DecodePrefix(data, &pieces[len(pieces)-1])
 	}

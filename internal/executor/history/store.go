@@ -177,7 +177,7 @@ func (s *Store) catchUp(next state) error {
 		}
 		switch segment = e.At.Segment(); {
 		case damage != nil, len(e.Data) > 0 && e.Data[0] == tagChunk:
-		case len(e.Data) > 0 && e.Data[0] == tagBlock:
+		case isBlock(e.Data):
 			blocks = append(blocks, nil)
 			blocks[len(blocks)-1], damage = entriesOf(e.Data, e.At)
 		case codec.Decode(e.Data, &m) != nil || int(m.blocks) > len(blocks):
