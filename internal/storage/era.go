@@ -97,12 +97,16 @@ func changeAll[T any, P codec.Pointer[T]](x *index, first, last byte, visit func
 }
 
 // inPresentEra corrects the label of a record that is not settled yet. One of an earlier era may name a slot that was
-// given up, and only a kept slot can have ordered its batch.
-func (n *Node) inPresentEra(at disklog.Position, l label) label {
-	if at < n.index.checkpoint.EraAt {
+// given up, and only a kept slot can have ordered its batch. A debt shows that its slot was kept, and nobody would name it again.
+func (n *Node) inPresentEra(at disklog.Position, l label) (label, error) {
+	if at >= n.index.checkpoint.EraAt {
+		return l, nil
+	}
+	owed, err := n.index.owes(l.Root, location{contents: l.contents})
+	if !owed {
 		l.Slot, l.Signed, l.LastSlot = 0, false, n.cfg.Network.EraBegan()
 	}
-	return l
+	return l, err
 }
 
 // Respond implements node.Respondent.

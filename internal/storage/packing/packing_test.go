@@ -465,7 +465,7 @@ func TestPacksPassOverLostSlots(t *testing.T) {
 	r.save(3, 100_000)
 	beside := r.batches[len(r.batches)-3]
 	r.Run(5 * time.Second)
-	lost := spans.Of(r.packs[0].Pack.Last, r.head) // with each slot that has ordered a pack
+	lost := spans.Of(r.packs[0].Pack.Last, beside.slot-1) // with each slot that has ordered a pack
 	r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
 		if history, is := m.(*wire.History); is && to.ID.Role == wire.RoleStorage &&
 			slices.ContainsFunc(history.Slots, func(b wire.FinalBlock) bool { return lost.Has(b.Block.Header.Slot) }) {
@@ -487,6 +487,7 @@ func TestPacksPassOverLostSlots(t *testing.T) {
 	r.nodes[0].Wipe()
 	r.restart(r.nodes[0])
 	r.awaitReady()
+	require.True(t, hasShards(r.nodes[0], beside))
 	r.readBack()
 }
 
@@ -494,7 +495,9 @@ func TestAnEmptyPackNeedsVouchersWhoseOperatorsHaveGivenUpItsSlots(t *testing.T)
 	r := newRig(t, 4)
 	r.release(1, 1000)
 	r.Filter = dropping[*wire.PackOffers]
-	r.Run(10 * time.Second)
+	for r.head < r.packed()+6*rangeSlots { // so that each has a turn
+		r.save(1, 1000)
+	}
 	r.nodes[0].LostSlots = spans.Set[wire.Slot]{spans.Of(r.packed(), r.head)}
 	goal := r.head
 	r.restart(r.nodes[0])
