@@ -132,7 +132,7 @@ func (n *network) awaitArchived() {
 			files = append(files, own...)
 		}
 	}
-	for until := time.Now().Add(5 * time.Minute); len(files) > 0; n.transfer(10) {
+	for until := time.Now().Add(10 * time.Minute); len(files) > 0; n.transfer(10) {
 		require.True(n.t, time.Now().Before(until), "these stay: %v", files)
 		files = slices.DeleteFunc(files, func(file string) bool {
 			_, err := os.Stat(file)

@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/fitness"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/pack"
@@ -633,4 +634,18 @@ func TestANodeWhoseIndexIsDamagedLearnsOfItsOldPacksAgain(t *testing.T) {
 	r.nodes[2].Wipe()
 	r.nodes[3].Wipe()
 	r.readBack()
+}
+
+func TestARestoreRefusesAnArchiveWithoutTheStripesThatItsBackupCountsOn(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(1, 1000)
+	n := r.nodes[0]
+	n.Kill()
+	require.NoError(t, n.Disk.FS.MkdirAll(sim.Dir+"/index", 0o700))
+	archiveOf(n).Files["uses-this-archive"] = []byte{1}
+	_, err := storage.Extend(n.Stopped())
+	require.NoError(t, err)
+	delete(archiveOf(n).Files, stripesOf(n)[0])
+	_, err = storage.Extend(n.Stopped())
+	require.ErrorIs(t, err, disklog.ErrHollow)
 }

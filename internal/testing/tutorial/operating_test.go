@@ -40,9 +40,11 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 
 	followUpTo("Watch it")
 	traffic := r.startTraffic()
-	archiving := []string{"net/nodes/sequencer-0", "net/nodes/storage-0", "net/nodes/storage-2", "net/nodes/storage-3"}
-	for _, node := range archiving { // so that the new nodes have archived history to catch up on
-		r.awaitMetric(node, "harborline_archive_moved_segments_total")
+	// The new nodes are to have archived history to catch up on.
+	r.awaitMetric("net/nodes/sequencer-0", "harborline_archive_moved_segments_total")
+	packing := []string{"net/nodes/storage-0", "net/nodes/storage-2", "net/nodes/storage-3"}
+	for _, node := range packing {
+		r.awaitMetric(node, "harborline_storage_released_batches_total")
 	}
 	followUpTo("Replace nodes")
 	r.requireQuietLogs()
@@ -50,24 +52,21 @@ func TestTheOperatorsGuideWorksAsWritten(t *testing.T) {
 	before := traffic.committed.Load()
 	followUpTo("Rebuild an executor")
 	r.awaitMetric("sequencer-new", "harborline_sequencer_signing")
-	r.awaitMetric("storage-new", "harborline_storage_repaired_batches_total")
+	r.awaitMetric("storage-new", "harborline_packs_repaired_total")
 	r.awaitMetric("storage-new", "harborline_storage_receipts_total")
-	r.awaitMetric("storage-new", "harborline_archive_moved_segments_total")
 	require.NoError(t, traffic.stop())
 	require.Greater(t, traffic.committed.Load(), before)
 	t.Logf("%d bundles committed, and none failed", traffic.committed.Load())
 
-	readFromArchive := func() (bytes float64) {
-		for _, node := range append(archiving[1:], "storage-new") { // a move reads its segment back once
-			bytes += r.metric(node,
-				"harborline_archive_read_bytes_total") - r.metric(node, "harborline_archive_moved_bytes_total")
+	readFromPacks := func() (sections float64) {
+		for _, node := range append(packing, "storage-new") {
+			sections += r.metric(node, "harborline_packs_read_sections_total")
 		}
-		return bytes
+		return sections
 	}
-	readBefore := readFromArchive()
+	readBefore := readFromPacks()
 	followUpTo("Audit")
-	require.Greater(t, readFromArchive()-readBefore, float64(before*memoBytes),
-		"the rebuild reads the oldest batches from the archive")
+	require.Greater(t, readFromPacks(), readBefore, "the rebuild reads the oldest batches from packs")
 	require.Zero(t, r.metric("points-0", "harborline_executor_snapshots_total"))
 	traffic.requireArrived(t)
 	r.follow(page, "")

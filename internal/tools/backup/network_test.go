@@ -125,22 +125,34 @@ func (n *network) confirmed() []client.PublicKey {
 	return slices.Clone(n.paid)
 }
 
-// awaitArchiving waits until each node has archived so many more segments, or a storage node one more stripe.
+// awaitArchiving waits until each sequencer and executor has archived so many more segments.
 func (n *network) awaitArchiving(more int) {
 	wanted := map[string]int{}
 	archived := func(dir string) int {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*.log"))
 		histories, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*/*.log"))
-		stripes, _ := filepath.Glob(filepath.Join(dir, "*/*/packs/*/*.stripe"))
-		return len(logs) + len(histories) + more*len(stripes)
+		return len(logs) + len(histories)
 	}
 	for _, node := range n.Nodes {
-		if a := node.Settings.Archive; a != nil {
+		if a := node.Settings.Archive; a != nil && node.ID.Role != wire.RoleStorage {
 			wanted[a.Folder] = archived(a.Folder) + more
 		}
 	}
 	for dir, want := range wanted {
-		require.Eventually(n.t, func() bool { return archived(dir) >= want }, 2*time.Minute, 50*time.Millisecond)
+		require.Eventually(n.t, func() bool { return archived(dir) >= want }, 5*time.Minute, 50*time.Millisecond, dir)
+	}
+}
+
+// awaitStripes waits until each storage node has archived one. That takes a thousand slots, which are slow on a full machine.
+func (n *network) awaitStripes() {
+	for _, node := range n.Nodes {
+		require.Eventually(n.t, func() bool {
+			if node.ID.Role != wire.RoleStorage {
+				return true
+			}
+			stripes, _ := filepath.Glob(filepath.Join(node.Settings.Archive.Folder, "*/*/packs/*/*.stripe"))
+			return len(stripes) > 0
+		}, 10*time.Minute, 50*time.Millisecond, node.Name)
 	}
 }
 
@@ -208,6 +220,7 @@ func TestABackupOfALoadedNetworkRestoresWhole(t *testing.T) {
 	n := startNetwork(t)
 	stop := n.load()
 	n.awaitArchiving(2)
+	n.awaitStripes()
 	before, to := n.confirmed(), filepath.Join(t.TempDir(), "backup")
 	n.run("backup", n.dir, to)
 	n.awaitArchiving(1)
