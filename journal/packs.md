@@ -1,7 +1,7 @@
 # History in certified packs
 
-**State.** With `packs = true`, storage builds, certifies and repairs packs, deletes the shards that they cover, and serves, recovers and restores from them. The setting is off by default,
-since nobody but its author has tried to lose data. [What remains](#what-remains) lists the steps to turning it on.
+**State.** Packs are the only way in which storage keeps history, and have no setting. [Making them the default](#making-them-the-default) has what that took and what it measured.
+[What remains](#what-remains) lists the rest.
 
 **Problem.** An earlier study measured release 0.5.0. It keeps each saved byte 3.6 times for ever, or 5.2 times if submissions are small.
 At the peak's 50 MB a second and list prices, the study put bytes at $930,000 in the first year, which is 25 times the processors.
@@ -160,34 +160,57 @@ another cause, which has nothing to do with packs: two emptied nodes each wait f
   it has each stripe that it signed for, and its shards of every unpacked slot. Each run ends by cutting off as many nodes as the margin, and reading every saved submission back.
 - **`plant/packs.toml`** has a bug for each rule.
 - **`storage/packing`** runs real sequencers and storage nodes with packs of several rows, which the simulator's small traffic never makes.
-- **`go test ./internal/testing/fixture -run Packed -packs`** packs each release's history, removes every shard, and reads and audits it all.
+- **`go test ./internal/testing/fixture -run Packed`** packs each release's history, prunes its archives, removes every shard, and reads and audits it all.
 - **`scripts/recovery/run packs-`** loses five of twelve archives twice, and restores a whole network from seven. With `WEED` set, the archives are buckets of a real S3 server.
+
+## Making them the default
+
+### What a tester found
+
+A model that had not written packs attacked them on real processes, and found twelve faults. The simulator had shown none of them.
+
+| what happened | cause | now |
+|---|---|---|
+| Three successors without the setting passed the guard, and three more faults lost data | Such a node rebuilt shards, held no stripe, and said that it was fit | There is no setting |
+| Three dead nodes of 12 could never be replaced, nor a running one of 10 | The guard wanted 7 and the 3 liars, which is more than a quorum, or than all the others | A node that is gone needs a quorum at most |
+| New indexes deleted the last shards of a broken pack | Their records were unclaimed, so they went as waste: a second way to delete | Such a record stays while a slot that could order it is packed but not releasable. No slot is releasable unless enough members say now that they hold its pack |
+| Five emptied archives went unnoticed for minutes | Only segments were probed | Stripes are too |
+| An audit left rot in parity stripes, and a lone missing file was never found | Reads take data stripes, and 500 samples a day do not meet one file in 3 million | A node reads its own chunk of each row that it is asked for, and goes round the lists |
+| `loss give-up` took batches that a silent node's stripe would have saved | It counted only shards | Nodes name the packs that they have stripes of |
+| Segments went at one in 5 s, and those of 0.5.0 never | A round chose the segment that it had just emptied. Old ones had no slots in the index | Up to 256 go with one flush |
+| With `lost_slots`, no pack was made, and a new disk never got ready | Packs adjoin, and the walk back needs blocks | An empty pack passes over them. A new disk takes the list from more peers than may lie |
+| A group that grew to 13 bore 4 faults for batches that were promised 5 | The margin was that of the present size | It is the largest of any smaller size |
+
+### What the simulator found
+
+**A stall, in one seed of 700.** A receipt lives for some slots, but a node learnt of slots without batches only about once a second. In a quick, empty log some nodes' receipts had always expired by the others' count.
+A node now asks to be woken at the slot in which its receipt is due for renewal.
+
+**`shards_stay` was both looser and stricter than the rule.** It looked only at nodes that vouched, so one that deleted too soon and repaired its mistake passed. It also took shards in an archive for deleted, and a pack of 6 of 12 for broken at 6
+lost stripes. It now also checks each deletion of a segment. I first took its three failures for a false alarm, since an old era's nodes rightly rely on that era's packs. That explained one. The others were a bug of 0.5.0: a new era
+took the slot from a repair that was not settled yet, and the record went as waste though its batch was still owed.
+
+**Readiness came later,** by up to a second for the sequencers' word on packs, and by a receipt's life. A node now asks as soon as it waits. And nobody has signed for a range that has not ended, so most starts wait for no receipt.
+
+### What stayed of the old path, and why
+
+I meant to delete the archiving of shards. But packs adjoin from slot 1, so after an upgrade the new shards wait until all of the old history is packed, which can take weeks. Lower rates would not help there, nor behind a lost batch.
+So shards still go to the archive while packs are behind, from a tight disk or during that backlog, and pages are still folded for them. Only the order in which segments left is gone (`turns.go`), with its promise that a restore finds no hole.
+`harborline prune` deletes such files once they are covered, by the rule that releases segments.
+
+### Figures
+
+FIGURES
 
 ## What remains
 
-Before packs are the default:
-
-1. **Somebody else tries to lose data.** The likeliest places are a recovery beside a release in flight, a broken pack beside a new index, and old archives' pages beside packed slots.
-2. **Measure the peak.** `bytes-at-peak` and `bytes-of-small` have not run on an idle machine, so every figure above is the format's or an estimate. Nor has a page of old history been timed: each node that is asked reads two frames for it.
-   Certificates are ordered one after another, about two a second, which sets how fast a long history is packed.
-3. **`status` and the guard on upgrades** still count four holders for a group that is out of use, and for a zone's loss. `status` does not name a member that withholds receipts.
-4. **A log with `lost_slots`** makes no further pack, since packs adjoin and need their blocks.
-5. **A sequencer that lies can pad a block's proof** with true descendants, which a builder then keeps.
-6. **The catalog is in memory,** at 120 bytes a pack, and a start reads all of it. A year at 100 slots a second has 3 million. The index has the same list, so reads could go there. A new disk reads one block for each pack.
-7. **Stripes on a disk stay there** once the node gets an archive. Chunks are read one at a time, so count the requests before a cold class is recommended.
-8. **An archive that locks its objects** cannot mend a damaged stripe, whose name is fixed.
-
-Then, with paths under `internal/`:
-
-| step | touches | deletes |
-|---|---|---|
-| Turn packs on, and add the operator's command for old files | `node/archive.go`, `layout`, `cli`; the manual's pages on archives, faults and recovery; the changelog | the setting. Once shards may wait on the disks: `storage/turns.go`, `fold.go`, `sweep.go` and `archive_need.go`. `pages.go`, `adopt.go`, `salvage.go` and `twins.go` shrink to one reader of old archives |
-| Serve old blocks from packs, so that sequencers keep no archive. The walk back through the blocks then needs them from packs too, as does a builder after a recovery. A sequencer's page also starts with the ledger's state, which no pack has | `sequencer/store.go`, `history.go` and `pagefetch.go`; `storage/packing/read.go` | the archive's part of `sequencer/scrub.go` and `inherited.go` |
-| Archive outcomes once, in files of fixed ranges that are named by their content | `executor/history` | `executor/history/move.go` and `salvage.go`. No log then archives, so `disklog/archiver.go`, `move.go`, `doubts.go`, `round.go`, `scrub.go`, `standin.go`, `succession.go`, `takeup.go` and `twins.go` go, and the writing half of `catalog.go` |
-| Feed each zone's executors from its own shards | `gateway/batching`, `storage/intake.go`, `node/pairing.go`, a new `wire/message_zones.go` | |
-| Build a copy of each pack in each zone | `storage/packing` | |
-
-In the fourth, a zone's four storage nodes already receive one whole copy. They pass their shards to their zone's gateway, which decodes and pushes. Pushes stay hints, and a direct push takes over when a zone lacks a receipt.
-The study's prototype cut 4.8 bytes across zones to 2.8, for about one more core. That leaves only 0.2 for packing. A builder reads its own zone's shards, and its zone vouches, but the eight stripes for
-the other zones still add 1.1. So one member in each other zone must build too, from its zone's shards, with the first builder's votes and proofs of invalid sections. The same program then gives the same root,
-and no stripe crosses a zone. If its root differs, it copies as now.
+| gap | what it would take |
+|---|---|
+| Outcomes are archived by each of a chain's executors, which is 0.9 of what small submissions cost | Files of fixed ranges that are named by their content. They save only where a chain's executors share one archive, which the benchmark's and the manual's layouts do not |
+| Sequencers archive the blocks that packs have too: 0.05, or 0.28 | Serving old blocks from packs. A sequencer's page also starts with the ledger's state, which no pack has, and the walk back and a builder after a recovery need blocks. Only then can the archiving half of `disklog` go |
+| If every member makes a new index while `lost_slots` covers a slot that ordered a pack, none gets ready | Reading that block from the next pack |
+| `recover` counts only shards when it weighs what silent nodes may have | The packs that `Debts` now names |
+| A start reads the whole list of packs from the index, about 3 million for a year at the peak | Keeping the slots of each coding in the checkpoint |
+| A sequencer that lies can pad a block's proof with true descendants, which a builder then keeps | A bound in `Verify` |
+| An archive that keeps no versions of a locked object cannot mend a damaged stripe, whose name is fixed | A second name |
+| Stripes of packs that the log never ordered stay for good | Letting `prune` take them |
