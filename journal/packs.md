@@ -200,7 +200,27 @@ So shards still go to the archive while packs are behind, from a tight disk or d
 
 ### Figures
 
-FIGURES
+Each run had 20 s of load, on 32 cores of an AMD EPYC that ran nothing else. Runs alternated with a build that makes no packs. Kept and crossed bytes are for each saved byte.
+
+| | required | as first made the default | with the changes below |
+|---|---|---|---|
+| kept in `bytes-at-peak` | 1.95 | 1.90, 1.91, 1.91 | 1.88, 1.88 |
+| kept in `bytes-of-small` | 2.4 | 2.55, 2.52, 2.52 | **2.44: missed** |
+| across zones in `bytes-at-peak` | 3.0 | 2.79, 2.75, 2.80 | 2.72, 2.72 |
+| bundles' p99 in `peak` without packs, in ms | | 1,653 (the host was taken), 80, 81 | 407 (a slow first two seconds), 80, 79 |
+| in `peak` with packs | | not run | 82, 81, 79 |
+| in `bytes-at-peak` | 1.15 times | 326 (the host was taken), 140, 92 | **195, 179: missed** |
+
+In the last row's later runs, the slowest bundle took over 400 ms in the first second, when no range has ended, and at most 113 ms in any other. Without packs that is 111. So packing meets the bound, and the start of a network
+with zones and archives does not. I did not trace that second.
+
+| change | its own gain |
+|---|---|
+| A copy in each zone | Storage sends 0.03 to 0.10 across zones. Without copies, stripes alone were 1.14 in the simulator |
+| Smoother disk work: a builder takes 512 KiB at a time in place of 16 MiB, a stripe is written over 3 s, and a packed segment is released from the index, without being read | Not timed apart. Before, all nodes' writes stood for 10 to 20 ms several times a second. Storage's cores went from 2.26 to 2.14 |
+| Executors' history in Zstandard's fastest level, in place of S2 | 1.03 to 0.94 for small submissions, and 0.21 to 0.18 at the peak. On five chains' files it kept 6% to 14% less. S2's better level kept 2% less, and Zstandard's default 0.4% less than its fastest, in twice the time |
+
+What is left of small submissions is mostly hashes and keys, which do not compress. So 2.4 takes one of the first two rows below.
 
 ## What remains
 
