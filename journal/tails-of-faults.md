@@ -38,7 +38,7 @@ With a fixed 6 MiB, the worst 5 s of a zone's return did not improve (1,185 and 
 
 ### After both changes
 
-The host took 2.7 cores on average during these runs, and much more at times. So they show that the two causes have gone, and not what a calm machine gives.
+The host took 2.7 cores on average during these runs, and much more at times. So they do not show what a calm machine gives. The standby's gain is plain in them, and one from repair is not.
 
 | | worst 5 s, before | after | |
 |---|---|---|---|
@@ -80,6 +80,8 @@ The work of the return is about 30 s of processor time, and the machine has 3 or
 | twice the log's pace, at once | 728, 1,223 | 366, 945 | 210, 620 | 87, 147 | 0.05 |
 | the same, with the two changes above | 917, 1,380 | 735, 1,646 | 614, refusals | 186, refusals | 3 |
 | a rest of 0.5 to 1.5 s, and then 1.25 times the pace | 267, 579 | 111, 338 | 148, 279 | 93, 167 | 0.3 |
+
+The host had spoilt the last run's first 5 s, so it has no worst window. One more such run was spoilt throughout.
 
 At 1.25 throughout, a replica would need 28 s, and the next zone is cut off after 14. But only the outage's own sections have to be fetched, since later ones are pushed. So those go at 1.25, and the others at 3, which should take about 9 s.
 In the simulator, an outage of 4 s is made up for in under 6. The rest is at most a quarter of the backlog, and a machine with time to spare has none.
@@ -124,7 +126,7 @@ Three seeds had been put down to two emptied storage nodes that wait for each ot
 | 70001052 | Five sequencers had restarted, and forgotten that the first was deposed. They named it, and it handed the lead back, so the log made 12 slots a second in place of 33. It would have given in, but each of its own blocks reset that count | It now counts for each member, and forgets that member's blame |
 | 70001329 | The simulator kept one of two gateways on the old release, removed the other, and expected the switch | Its operators now upgrade that one |
 | 70001305 | Crowded machines had tripled a beat of 50 ms, and a lying gateway kept closing from beginning. A restarted storage node then waits for a batch's life, which was 40 s | The wait is needed, since that gateway may hold a receipt. It still misses the 20 s |
-| 91000180 | A contended bundle was withdrawn at [its second turn](withdrawals.md), 50 slots after its own. That leaves 20 slots for a report after a leg's longest wait, with links of 40 ms and dropped blocks | Left. The margin is what frees bystanders in time |
+| 91000180 | A contended bundle was withdrawn at [its second turn](withdrawals.md), 50 slots after its own. That leaves 20 slots for a report after a leg's longest wait, with links of 40 ms and dropped blocks | Left, since that margin is what frees bystanders in time. The seed has since stopped showing it |
 | 1000007123 | | Since other changes have moved its schedule, it passes in both builds. [Its cause](trains.md#what-remains) stands |
 
 **Closing with fewer than all peers** would let a node be ready beside a dead or emptied one. A + L + 1 sound peers leave no quorum for an old batch. But a peer on an old disk learns what is closed from a quorum,
