@@ -15,6 +15,9 @@ type Pairing struct {
 	Allowed bool
 	// PromptAtStart and LazyAtStart say which links are dialled at the start. The others are dialled for their first message.
 	PromptAtStart, LazyAtStart bool
+	// FeedsInZone says that one feeds the other if they share a zone. Nodes that name theirs dial such a link at the start to find out,
+	// and then the lazy one too, so that the first load meets no crowd of handshakes.
+	FeedsInZone bool
 	// StripedAtStart says that a far link gets its extra connections before it has traffic, for a load that comes all at once.
 	// These links are few, and every slot or most calls wait for them.
 	StripedAtStart bool
@@ -40,6 +43,7 @@ func PairingOf(self, peer wire.NodeID) Pairing {
 		// An executor turns to storage only for a section that was not pushed to it.
 		PromptAtStart:   allowed && !between(executor, storage),
 		LazyAtStart:     between(gateway, executor) || between(gateway, sequencer) || (allowed && (are(executor, executor) || are(storage, storage))),
+		FeedsInZone:     between(executor, storage),
 		StripedAtStart:  are(gateway, storage) || (are(gateway, executor) && peer.Chain <= busiestChains) || are(sequencer, sequencer),
 		AlwaysLazy:      are(gateway, executor) || are(sequencer, executor),
 		AnyOrder:        are(sequencer, sequencer),

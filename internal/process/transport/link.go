@@ -267,6 +267,7 @@ func (l *link) adopt(c *conn, place **conn) {
 	l.endAttempt(nil)
 	l.check(c, time.Now())
 	l.prepare(time.Now())
+	t.openForFeeds(l)
 	if waiting := l.waiting; len(waiting) > 0 {
 		l.waiting = nil
 		l.write(c, []outgoing{{frame: waiting}})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/harborline/internal/base/timing"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // A wave of so many links follows when the last has been tried, or after waveLasts, so that dead peers hold up nothing.
@@ -44,7 +45,7 @@ func (t *Transport) mainPath() (links []*link) {
 			continue
 		}
 		seen[t.peerOf(peer)] = true
-		if pairing.PromptAtStart {
+		if pairing.PromptAtStart || (pairing.FeedsInZone && t.Zone != "") {
 			links = append(links, t.link(peer, Prompt))
 		}
 		if pairing.LazyAtStart {
@@ -52,4 +53,14 @@ func (t *Transport) mainPath() (links []*link) {
 		}
 	}
 	return links
+}
+
+// openForFeeds follows the greeting of a link. Only the feeder dials, since one connection serves both ends.
+func (t *Transport) openForFeeds(l *link) {
+	if !l.FeedsInZone || l.class != Prompt || t.Self.Role != wire.RoleStorage || t.Zone == "" || l.zone != t.Zone {
+		return
+	}
+	if seat, held := l.peer.seatIn(t.Network); held {
+		t.link(seat, Lazy).connect()
+	}
 }

@@ -87,14 +87,15 @@ type Transport struct {
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
 
-	links    map[linkID]*link
-	accounts map[peerID]*account
-	serving  *account // of the peer whose message is being handled
-	inspect  func(fd int) socketState
-	cpuTime  func() time.Duration
-	untried  int // links that have yet to end their first attempt to connect
-	opening  opening
-	reader   reader
+	links     map[linkID]*link
+	accounts  map[peerID]*account
+	serving   *account // of the peer whose message is being handled
+	inspect   func(fd int) socketState
+	cpuTime   func() time.Duration
+	untried   int // links that have yet to end their first attempt to connect
+	connected bool
+	opening   opening
+	reader    reader
 
 	cpuRead   time.Duration // of cpuTime
 	cpuReadAt time.Time
@@ -203,8 +204,11 @@ func (t *Transport) ZoneOf(peer wire.NodeID) string {
 	return ""
 }
 
-// Connected reports whether each link has been dialled once, with or without success.
-func (t *Transport) Connected() bool { return t.untried == 0 }
+// Connected reports whether each link has been dialled once, with or without success. Links that are added later do not undo that.
+func (t *Transport) Connected() bool {
+	t.connected = t.connected || t.untried == 0
+	return t.connected
+}
 
 // Close ends every connection. No other call may overlap or follow it.
 func (t *Transport) Close() error {

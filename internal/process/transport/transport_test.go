@@ -63,7 +63,7 @@ func open(t *testing.T, network *wire.Network, key *sig.Key, listener net.Listen
 	var err error
 	e.Host, err = host.Start(transport.Config{
 		Network: network, Self: self, Key: key, Listener: listener, Log: slog.New(slog.DiscardHandler),
-		Metrics: e.metrics, Zone: "of-" + self.Role.String(),
+		Metrics: e.metrics, Zone: fmt.Sprint("zone-", self.Index),
 	}, t.TempDir(), func(node.Config) (node.Core, error) {
 		return sim.Receiver(func(from wire.NodeID, m wire.Message) {
 			select {
@@ -210,9 +210,32 @@ func TestBothEndsOfALinkLearnTheOthersZone(t *testing.T) {
 	from, to := pair(t)
 	zones := make(chan string, 1)
 	from.Post(func() { zones <- from.ZoneOf(receiver) })
-	require.Equal(t, "of-"+receiver.Role.String(), <-zones)
+	require.Equal(t, "zone-1", <-zones)
 	to.Post(func() { zones <- to.ZoneOf(sender) })
-	require.Equal(t, "of-"+sender.Role.String(), <-zones)
+	require.Equal(t, "zone-0", <-zones)
+}
+
+// heard tells of each connection that it accepts.
+type heard struct {
+	net.Listener
+	accepted chan<- bool
+}
+
+func (h heard) Accept() (net.Conn, error) {
+	c, err := h.Listener.Accept()
+	if err == nil {
+		h.accepted <- true
+	}
+	return c, err
+}
+
+func TestAStorageNodeOpensBothLinksToItsZonesExecutorsBeforeAnyMessage(t *testing.T) {
+	accepted := make(chan bool, 64)
+	listener := heard{listen(t, "127.0.0.1:0"), accepted}
+	network := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) { g.Chains[0].Executors[1].Address = listener.Addr().String() })
+	open(t, network, sim.Key(network.Executors(1).Nodes[1]), listener)
+	open(t, network, sim.Key(network.Storage().Nodes[1]), listen(t, "127.0.0.1:0"))
+	require.Eventually(t, func() bool { return len(accepted) >= 2 }, patience, time.Millisecond)
 }
 
 func TestARefusedKeyPausesBetweenItsHandshakes(t *testing.T) {
