@@ -24,3 +24,11 @@ No run on real processes has measured it, and the return to the full rate after 
 
 A new slot still costs the loop a write for each follower that it concerns. Past some hundred of those, a tier of relays would take that off the voter's machine. Followers verify slices, so a relay needs no trust.
 But links join only keys of the registry, and followers listen only to sequencers' seats. So it needs seats for relays, which is a change of the rules, and a choice of source that falls back on the sequencers.
+
+[On separate machines](trains-on-a-fleet.md) at ten times the peak, the feed was 5% of a sequencer's profile. So neither was built.
+
+## The voter's loop
+
+At a million a second, a block's body and slices are now hashed on several threads, as are its reports, and its bundles are counted once in place of twice. In turn with the commit before, `BenchmarkSlot` gave a loop of
+8.3, 7.8 and 8.8 ms against 9.9, 11.6 and 9.5, and a leader built in 4.6 to 5.4 against 6.1 to 7.8. **The target of 5 ms is missed.** Before that change, cutting slices took 1.8 ms of 10.5, encoding 1.1, decoding 1.1,
+counting bundles 1.3 and the feed 0.9. No part is large, and most of them touch each verdict once more.

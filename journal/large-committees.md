@@ -75,7 +75,31 @@ In the third run, gateways had sources that were up to 350 ms late, and sent the
 show too late that it is slow. **Followers now leave a source whose vote is missing from four finalizations in a row.** Certificates go to the next seven leaders and reports to the source, since two further blocks
 have been proposed by the time that one is final.
 
+A second fleet had those changes, 4 x 6 cores for gateways and 8 x 8 for executors, which could then run ahead. Its hosts took over 20% of the time of a quarter of the machines, and up to 56% of a generator's.
+Seven of its sequencers gave 176, 383 at the same load.
+
+| | bundles' median, p99 | refused | storing | ordering | resolving | from proposal to final |
+|---|---|---|---|---|---|---|
+| whole trains, with one vote | 312, 821 | none | 34 | 120 | 69 | 57 |
+| batches have their own vote, as now | 356, 991 | none | 37 | 117 | 82 | 52 |
+| and no hints | 577, none | 5% | 24 | 104 | 181 | 50 |
+
+**The target is missed.** A block takes 50 ms to be final: 8 to reach half of the members, 15 until their votes leave, and 17 for each round through the leader. About 7% of the views fail.
+Hints and their certificates are 50,000 messages a second, so "Try a large committee without hints" left them out. That lost, though one gateway also lost half of its time in that run. Certificates for guessed leaders remain
+the weak spot, and thrifty trains still depend on them. A last run of that variant had not finished its checks when the fleet was given up.
+
+## Thirty-one again
+
+`large-committee`, cut to 15 s, ran in turn on 32 vCPUs with the commit before votes were gathered. The later one also has the other changes to followers and trains. The host kept the processors waiting for 20, 5 and 2 s in the three pairs.
+
+| | bundles' median, p99 | sequencers' cores |
+|---|---|---|
+| from each to each | 111, 625; 93, 366; 83, 260 | 7.7 to 8.3 |
+| to the leader | 98, 225; 101, 219; 87, 146 | 6.2 to 6.3 |
+
+Every bundle committed. **The p99 of 150 is met in one run of three.** The first second is the slowest in each, when the beat is still that of a light load. Executors take 7.6 cores, and each checks 21 votes for each slot.
+
 ## The simulator
 
-Seeds from 50,000,000 have 31 sequencers, and those from 51,000,000 have 100, with up to 10 and 33 liars. The first 48 and the first 6 pass. A seed takes 6 s and 60 s even with hashes in place of signatures,
+Seeds from 50,000,000 have 31 sequencers, and those from 51,000,000 have 100, with up to 10 and 33 liars. The first 80 and the first 4 pass with gathered votes, and liars withhold and forge decisions. A seed takes 6 s and 60 s even with hashes in place of signatures,
 so the tests run one short storm of each.

@@ -3,7 +3,7 @@
 **The question.** [Trains](trains.md) had run only on one machine, where links take microseconds and all nodes share a clock. Do they hold on separate ones, and where does a bundle's time go there, at the peak and at ten times its rate?
 One machine of 32 cores is full at a third of that rate. And how soon does the full rate return after every machine has lost its power? [A hundred sequencers](large-committees.md#a-hundred-on-separate-machines) had a fleet of their own.
 
-**Method.** Each run had a ramp of 5 s and 12 s at the full rate, which the figures are of. A build with probes noted when each batch and slot passed each process, and each clock was compared with one machine's before each run. Every run passed every check,
+**Method.** Each run had a ramp of 5 s and 12 s at the full rate, which the figures are of. A build with probes noted when each batch and slot passed each process, and each clock was compared with one machine's before each run. Every run that is listed passed every check,
 but looked up only a few aborted bundles, and read saved data back for 1 s. The machines were virtual, 2.5 ms apart, and sent through a tunnel. Their hosts took time from them, more as the load grew and from other machines each minute.
 So each row is one draw, and only large differences mean anything.
 
@@ -99,10 +99,13 @@ so one left every 31 ms under a beat of 16. A batch waited 15 ms for the train b
 | Each turn of a sequencer drafted a trial block while it waited: 22% of its profile | A yes stands until the next slot | 1.3% of the profile |
 | Followers changed their source 2,800 times a second. A shared executor's seats chased whichever sequencer was first with each slot | They gather at the oldest source that keeps up | none by itself: see below |
 | The beat stayed 16 ms while blocks came every 35, since no machine was 60% busy. Followers took each gap for a fault: 8,300 moves a second | Sequencers tell how far trains lag, and that counts as stretch. A source that wins the race after a silence is not blamed | 3,900 moves, and the third row above |
-| Gateways polled 25,000 times a second for outcomes that were only late | Their pauses count the lag too | see the last runs |
-| A seat whose batch or verdict was late left its source, though that served its neighbours | It asks once instead | see the last runs |
+| Gateways polled 25,000 times a second for outcomes that were only late | Their pauses count the lag too | 11,600 polls, on other hosts |
+| A seat whose batch or verdict was late left its source, though that served its neighbours | It asks once instead | none shown: sources were still told to stop 3,900 times a second, on worse hosts. A probe counted 1,200 new subscriptions, half of them after a silence |
 
-**Wrong guesses.** That the chase was the cause of the moves: it was one of three. And that serving followers holds up votes. The feed is 5% of a sequencer's profile at ten times the peak, so [it has no loop of its own](feed-and-voter.md), and there are no relays.
+**Wrong guesses.** That the chase was the cause of the moves. Three causes are mended, and seats still move whenever the log pauses or a sequencer is skipped. And that serving followers holds up votes. The feed is 5% of a sequencer's profile at ten times the peak, so [it has no loop of its own](feed-and-voter.md), and there are no relays.
+
+**Not built: an order within a shared executor's round,** with the chains that owe verdicts first and a worker for a busy one. A process sends its first report 3 ms after a slot and its last after 16, most of which is
+its busiest chain's own calls. A round already goes on without a seat after 2 ms. At this rate most of the work is in chains that owe verdicts. So it could save a few ms of a round's 83. Running ahead would save 20, and with that a whole block.
 
 ## The power cut
 
@@ -113,3 +116,36 @@ Fleet B had `slot_micros = 32000` and the lag. After 9 s all 55 machines lost th
 | | sequencers and gateways ready | first outcomes | the full rate is final | 22% refused | 13% | 9% | 1% |
 
 The machines of shared executors said that all their chains were ready only after 15 to 45 s. Refusals were for lagging chains and full gateways. The standbys' machines were the busiest, at 75%. **The target of 5 s is missed.**
+
+## Second table: after the changes
+
+**The question.** Batches now have their own vote under load, and the fixes above are in. Is the peak still slower than with 9e40df52, and does ten times the peak now hold with the defaults? The fleet had B's shape, on other hosts.
+
+| `peak`, in this order; median, p99 in ms | bundles | transactions | storing | ordering | resolving | cores | hosts took over 20% of |
+|---|---|---|---|---|---|---|---|
+| now | 88, 306 | 60, 290 | 12, 28 | 19, 53 | 23, 90 | over 21 | 11 machines, and 65% of a generator |
+| 9e40df52 | 68, 171 | 46, 140 | 9, 20 | 14, 31 | 19, 50 | over 16 | 5, and 60% of it |
+| now | 62, 345 | 47, 316 | 10, 26 | 14, 36 | 15, 44 | 24 | 9, and 51% of it |
+| 9e40df52, without that generator | 83, 181 | 55, 141 | 12, 43 | 20, 66 | 20, 63 | 17 | 5 |
+| now, likewise | 88, 177 | 68, 140 | 15, 38 | 27, 59 | 20, 61 | 23 | 9 |
+| 9e40df52, likewise | 90, 183 | 57, 129 | 10, 30 | 20, 46 | 31, 94 | 18 | 6 |
+
+**The two are now level within the noise, and trains take a third more cores.** Ordering fell from 43 ms to 14 to 27. In the first run a block with batches was final after 11 ms at half of the sequencers, 12 at 90% and 16 at the last,
+where it had been 30, 31 and 33. The two long tails came with the slow generator, which sent 1% over 78 ms late. The release bore that generator better in its one run with it, and why was not traced.
+
+| ten times | unsent | refused | bundles' median | ordering | resolving | ms between blocks | cores | hosts took over 20% of |
+|---|---|---|---|---|---|---|---|---|
+| defaults | 15% | 1.5% | 742 | 66 | 211 | 32 | 83 | 16 machines; 10 of them executors' |
+| `slot_micros = 24000` | 15% | 4.6% | 1,108 | 86 | 285 | 44 | | 18; 4 of them sequencers' |
+| the same at 2 KB, with two storage groups | 17% | 4.2% | 1,086 | 52 | 159 | | | 14 |
+
+The generator whose host took two thirds of its time left that much unsent, so these runs did not offer the full rate. With the defaults, the executors' last reports left 63 ms after the proposal on half of the machines,
+529 on 90% and 639 on the last. The last were the standbys' machines, which had taken over from slow primaries.
+
+## What stands in the way
+
+**Every target at ten times the peak is missed.** The best run had 295, 943, where 130 and 1.5 times the peak's p99 were wanted. [Earlier runs](shared-on-a-fleet.md#the-last-runs) had 192, 422 with 348 cores, and no run here shows whether the code or the fleet makes that difference.
+
+- **Hosts.** A quarter of the machines lost 20 to 70% of their time at this load, and few at the peak's. A chain whose primaries both lose half falls behind, whatever the protocol does.
+- **The standbys had too little.** Giving the primaries 8 cores left them 3. That suits a standby at rest, and fails just when it is needed. 250 such cores do not hold three replicas at under half of their time.
+- **Two blocks for each round of verdicts.** On calm hosts that alone makes a bundle with a deciding leg take about 200 ms. Shared executors would have to run ahead, which needs a way to end a call that loops.
