@@ -62,7 +62,7 @@ The method is that of [the other fleets](trains-on-a-fleet.md). Each row is one 
 |---|---|---|---|---|---|---|
 | to the leader | 294, 665 | 8 | 22,000 | 24% | 43 | 6 machines, and a generator lost 46% |
 | from each to each | 394, 2,055 | 169 | 436,000 | 58% | 47 | 8 |
-| to the leader | 351, 2,673 | 2,528 | 33,000 | 27% | 45 | 8 |
+| to the leader | 351, 2,673 | 2,528 | 33,000 | 27% | 45 | 7 or more |
 
 **Votes now go to the block's leader,** who sends everyone the decision (consensus/gather.go). Its two further hops cost no more than the 200 packets that each machine had to send and take in a row.
 

@@ -135,7 +135,7 @@ where it had been 30, 31 and 33. The two long tails came with the slow generator
 
 | ten times | unsent | refused | bundles' median | ordering | resolving | ms between blocks | cores | hosts took over 20% of |
 |---|---|---|---|---|---|---|---|---|
-| defaults | 15% | 1.5% | 742 | 66 | 211 | 32 | 83 | 16 machines; 10 of them executors' |
+| defaults | 15% | 1.5% | 742 | 66 | 211 | 32 | 83 | 16 machines; 9 of them executors' |
 | `slot_micros = 24000` | 15% | 4.6% | 1,108 | 86 | 285 | 44 | | 18; 4 of them sequencers' |
 | the same at 2 KB, with two storage groups | 17% | 4.2% | 1,086 | 52 | 159 | | | 14 |
 
@@ -146,6 +146,6 @@ The generator whose host took two thirds of its time left that much unsent, so t
 
 **Every target at ten times the peak is missed.** The best run had 295, 943, where 130 and 1.5 times the peak's p99 were wanted. [Earlier runs](shared-on-a-fleet.md#the-last-runs) had 192, 422 with 348 cores, and no run here shows whether the code or the fleet makes that difference.
 
-- **Hosts.** A quarter of the machines lost 20 to 70% of their time at this load, and few at the peak's. A chain whose primaries both lose half falls behind, whatever the protocol does.
+- **Hosts.** A quarter of the machines lost 20 to 70% of their time at this load, and fewer at the peak's. A chain whose primaries both lose half falls behind, whatever the protocol does.
 - **The standbys had too little.** Giving the primaries 8 cores left them 3. That suits a standby at rest, and fails just when it is needed. 250 such cores do not hold three replicas at under half of their time.
-- **Two blocks for each round of verdicts.** On calm hosts that alone makes a bundle with a deciding leg take about 200 ms. Shared executors would have to run ahead, which needs a way to end a call that loops.
+- **Two blocks for each round of verdicts.** On calm hosts that alone makes a bundle with a deciding leg take about 200 ms (estimated). Shared executors would have to run ahead, which needs a way to end a call that loops.
