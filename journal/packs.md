@@ -220,6 +220,10 @@ with zones and archives does not. I did not trace that second.
 | Smoother disk work: a builder takes 512 KiB at a time in place of 16 MiB, a stripe is written over 3 s, and a packed segment is released from the index, without being read | Not timed apart. Before, all nodes' writes stood for 10 to 20 ms several times a second. Storage's cores went from 2.26 to 2.14 |
 | Executors' history in Zstandard's fastest level, in place of S2 | 1.03 to 0.94 for small submissions, and 0.21 to 0.18 at the peak. On five chains' files it kept 6% to 14% less. S2's better level kept 2% less, and Zstandard's default 0.4% less than its fastest, in twice the time |
 
+**Old submissions are slower to read, which they were not to be.** `go test ./internal/process/archive -run '^$' -bench OldSubmissions -benchtime 1x` ran once for each version, on 4 cores of an overloaded machine, so these
+show only proportions. A page of 20 outcomes comes from executors, and took 8.8 ms against 6.3 in release 0.5.0. Fetching its 20 submissions one after another took 374 ms against 83, at the median. I did not profile it.
+Each node that is asked decodes the pack's index, a frame of blocks and a frame of sections, where it read one piece.
+
 What is left of small submissions is mostly hashes and keys, which do not compress. So 2.4 takes one of the first two rows below.
 
 ## What remains
@@ -228,6 +232,7 @@ What is left of small submissions is mostly hashes and keys, which do not compre
 |---|---|
 | Outcomes are archived by each of a chain's executors, which is 0.9 of what small submissions cost | Files of fixed ranges that are named by their content. They save only where a chain's executors share one archive, which the benchmark's and the manual's layouts do not |
 | Sequencers archive the blocks that packs have too: 0.05, or 0.28 | Serving old blocks from packs. A sequencer's page also starts with the ledger's state, which no pack has, and the walk back and a builder after a recovery need blocks. Only then can the archiving half of `disklog` go |
+| Reading old submissions takes several times as long | Asking one node for the whole section, which the gateway checks anyway |
 | If every member makes a new index while `lost_slots` covers a slot that ordered a pack, none gets ready | Reading that block from the next pack |
 | `recover` counts only shards when it weighs what silent nodes may have | The packs that `Debts` now names |
 | A start reads the whole list of packs from the index, about 3 million for a year at the peak | Keeping the slots of each coding in the checkpoint |
