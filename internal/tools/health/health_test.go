@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +80,24 @@ func TestStatusNamesTheCause(t *testing.T) {
 		require.Equal(t, c.says == "", len(v.Problems) == 0, v.Problems)
 		require.Contains(t, strings.Join(v.Problems, "\n"), c.says)
 	}
+}
+
+func TestStatusSaysWhichZoneCannotBeSparedWhileNodesAreDown(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3})
+	problems := func(down string) string {
+		var all []*client.Status
+		for i := range 2 {
+			s := &client.Status{Gateway: i, Zone: fmt.Sprint("z", i), Ready: true, Slot: 9, Time: sim.Epoch, Clock: sim.Epoch, Received: sim.Epoch}
+			for _, id := range n.Nodes() {
+				s.Nodes = append(s.Nodes, client.NodeStatus{Name: n.Name(id), Answering: n.Name(id) != down, Zone: fmt.Sprint("z", id.Index)})
+			}
+			all = append(all, s)
+		}
+		return strings.Join(Diagnose(n, all).Problems, "\n")
+	}
+	require.Empty(t, problems(""))
+	require.Contains(t, problems("sequencer:3"), "down now, the loss of zone z0 would stop ordering (2 sequencers left, 3 needed).")
+	require.NotContains(t, problems("sequencer:3"), "zone z3 would")
 }
 
 func TestStatusSparesNoNodeThatAGrownGroupsOldBatchesNeed(t *testing.T) {

@@ -193,6 +193,17 @@ func (v *Report) checkZones(n *client.Network, p Placement, answering map[string
 	if risks := Risks(v.Zones); len(risks) > 0 {
 		v.Warn("%s %s", strings.Join(risks, " "), ZoneAdvice(n, v.Zones))
 	}
+	var present []Duty // one that has stopped already has its own warning
+	for _, d := range Duties(n) {
+		if d.seats = slices.DeleteFunc(slices.Clone(d.seats), func(id wire.NodeID) bool { return !answering[n.Name(id)] }); len(d.seats) >= d.needed {
+			present = append(present, d)
+		}
+	}
+	for i, zone := range p.Zones(present...) {
+		if stopped := zone.stopped(); stopped != "" && v.Zones[i].stopped() == "" {
+			v.Warn("With the nodes that are down now, the loss of zone %s would stop %s.", zone.Name, stopped)
+		}
+	}
 	if len(unplaced) > 0 {
 		v.Warn("No zone is set for %s, so the loss of a zone may stop more than is known. Set zone in their node.toml.", display.SomeOf(unplaced))
 	}
