@@ -11,10 +11,12 @@ const (
 	crowdedPercent = 60
 	// Running verdicts ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
 	// machine has the slack for it until its load reaches lacksSlackPercent, and again from hasSlackPercent down.
-	lacksSlackPercent, hasSlackPercent = 54, 44
+	lacksSlackPercent, hasSlackPercent = 62, 44
 	// Running batches ahead too gains only if all executors find a processor at once.
 	lacksSparePercent, hasSparePercent = 38, 30
-	// A machine that runs ahead glances at its load in between, so that a rush ends that soon.
+	// A machine that runs ahead glances at its load in between, so that a rush to rushPercent ends that soon. The bursts of
+	// a checkpoint or a pack stay below it.
+	rushPercent = 72
 	judgeEvery, glanceEvery = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
@@ -64,7 +66,7 @@ func (j *judge) at(now time.Time, read func() usage) verdict {
 	due := now.Sub(j.judgedAt) >= judgeEvery
 	if due || (j.slack && now.Sub(j.glancedAt) >= glanceEvery) {
 		j.glancedAt = now
-		if u := read(); due || u.crowdedSince(j.usage) {
+		if u := read(); due || !u.underSince(j.usage, true, rushPercent, rushPercent) {
 			j.usage, j.judgedAt, j.verdict = u, now, j.after(j.usage, u)
 		}
 	}

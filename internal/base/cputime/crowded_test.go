@@ -21,7 +21,9 @@ func TestARushEndsTheSlackAtOnceAndALoadInBetweenChangesNothing(t *testing.T) {
 	require.Equal(t, verdict{spare: true, slack: true}, run(glanceEvery, 10))
 	require.Equal(t, verdict{spare: true, slack: true}, run(judgeEvery, 35))
 	require.Equal(t, verdict{slack: true}, run(judgeEvery, 50))
-	require.Equal(t, verdict{crowded: true}, run(glanceEvery, 70))
+	run(glanceEvery, 68)
+	require.Equal(t, verdict{slack: true}, run(judgeEvery-glanceEvery, 50), "a burst")
+	require.Equal(t, verdict{crowded: true}, run(glanceEvery, 75))
 	require.Equal(t, verdict{}, run(judgeEvery, 50))
 	require.Equal(t, verdict{slack: true}, run(judgeEvery, 35))
 }
