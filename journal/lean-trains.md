@@ -58,5 +58,6 @@ A faster machine gave lean trains 38, 70 on 16.6 cores. So they win up to 8 ms a
 ## What remains
 
 - Adopting the run that was made ahead was not built. Lean trains run no batch twice, and at the peak the second run is 0.6 of the 3.8 further cores of whole trains.
+- With packs on, `half-peak` took 43, 70. [The second table](where-the-time-goes.md#second-table-with-lean-trains-and-packs) has that, and the limit that was raised for it.
 - A gateway seals 6 to 13 ms late once in a hundred beats. It needs three turns for that, and waits for a processor in each.
 - A busy host's pauses were not isolated. While the host took 43 to 57 s from a run, 9e40df52 had 54, 413, lean trains 70, 393 and 64, 266, and whole ones 143, 694. Such a host now gets thrifty trains within 0.5 s.

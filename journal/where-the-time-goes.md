@@ -61,3 +61,41 @@ Below, times are from the phase's start, for the typical batch or block and for 
 - **A whole train takes a whole beat,** so the next one waits for it (18 ms in the slowest 1%), and its results compete with the next one's run ahead. Transactions wait for verdicts that they do not need.
 - **Gateways are busy** for over 80% of the time in which their batch is stored, and when a slot reaches them.
 - **The executors' tail file is not the cause.** With and without it, thrifty trains had a p99 of 80.5 and 81.1, and of 78.1 and 82.1. On a busy host it was 210 and 197. It costs 0.1 to 0.3 cores, and stays.
+
+## Second table: with [lean trains](lean-trains.md) and packs
+
+The peak still runs thrifty trains. This run was calm (the host kept the processors waiting for 2 s), and ended before the first pack.
+**Bundles took 55, 79, which is 8 times the limit.** Transactions took 36, 53 and reads 19, 32, on 15.7 cores, while 15.4 threads waited for one. Only 0.07% of the bundles needed a further block.
+
+| | from | nodes | half done | 90% done | all done | spent, % | waiting for | last, % | most often last |
+|---|---|---|---|---|---|---|---|---|---|
+| seal | its time | 1 | | | 2.1, 7.9 | 87, 10, 0, 3 | | | |
+| receipts | the seal | 12 | 5.4, 9.2 | 6.1, 10.9 | 6.6, 12.9 | 18, 2, 46, 34 | shards, and the other gateways' | 16, 5, 50, 29 | none stands out |
+| sequencers hear | the seal | 3 | 7.2, 12.9 | 7.6, 15.0 | 7.6, 15.0 | 23, 11, 5, 61 | the certificate | 49, 13, 3, 36 | none stands out |
+| proposal | the seal | 1 | | | 10.0, 19.2 | 55, 9, 2, 34 | the last certificate and reports | | |
+| votes, until final | the proposal | 7 | 3.7, 7.9 | 4.8, 9.0 | 4.8, 9.0 | 36, 10, 25, 29 | others' votes | 25, 15, 31, 29 | none stands out |
+| gateways see it | final | 4 | 1.1, 5.2 | 3.9, 10.2 | 3.9, 10.2 | 52, 36, 0, 11 | the slice | 46, 41, 0, 13 | none stands out |
+| executors' reports | final | 50 | 2.6, 3.7 | 4.7, 6.6 | 6.9, 12.7 | 41, 1, 0, 58 | the slice, and a core | 39, 1, 0, 60 | one of the exchange's, 11% |
+| executors' results | final | 78 | 5.6, 9.0 | 7.5, 10.4 | 9.6, 14.1 | 25, 1, 42, 32 | the slice, and a core | 32, 0, 38, 30 | one of the exchange's, 10% |
+
+The same machine gave these in turn. The host's wait in seconds is in brackets.
+
+| bundles; transactions; cores | 9e40df52 | now |
+|---|---|---|
+| `peak` | 56, 87; 37, 55; 15.1 (5). 68, 129; 45, 83; 15.4 (23). 53, 79; 34, 47; 13.9 (0) | 57, 153; 38, 102; 16.0 (5). 56, 81; 37, 54; 15.8 (2). 55, 79; 36, 53; 15.7 (2) |
+| `peak` for 24 s, so with packs at work | not run | 75, 178; 52, 118; 17.1 (97) |
+| `half-peak` | 51, 73; 32, 44; 10.4 (2) | 45, 71; 32, 47; 13.6 (2). 43, 70; 31, 44; 13.8 (1) |
+| `light` | 17, 39; 9, 16; 3.5 (0) | 10, 14; 9, 14; 3.5 (0) |
+| `full-small`, final a second | 102,600 (3), and over 1% of bundles failed | 97,100 (0), likewise |
+
+The 153 was not traced. `half-peak` had taken 31, 46 with lean trains forced and no packs. Its median here lies between lean and thrifty, so packs' bursts probably made it waver.
+Lean trains now last up to a load of 62% in place of 54%. **That change has not been timed on a calm host.**
+
+## What stands in the way
+
+1. **Three beats.** A thrifty bundle with a deciding leg waits up to 16 ms for its seal, and 32 for two more blocks. Every way to drop a beat adds rounds, and [was level or worse at the p99](lean-trains.md#why-the-peak-stays-thrifty).
+2. **Bursts of processes.** The last report comes 6.9 ms after a block is final, and executors spend 58% of that time waiting for their slice or a core. With 5 to 7 ms to make the batches final and 4 for two more blocks, a lean train fills its beat.
+   Fewer processes, or machines of their own, would change that. Trimming would not.
+3. **One disk.** It is 46% of a receipt's time and 42% of a result's.
+4. **Packs.** Once the first range had ended, all direct writes stood for 10 to 20 ms, five to ten times a second. With lean trains on one machine, packs took bundles from 45, 72 to 62, 140, though the host was busier in the second run (11 s against 4).
+   Runs of 8 s end before that, so the figures above flatter a whole minute.
