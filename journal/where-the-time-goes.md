@@ -89,7 +89,7 @@ The same machine gave these in turn. The host's wait in seconds is in brackets.
 | `full-small`, final a second | 102,600 (3), and over 1% of bundles failed | 97,100 (0), likewise |
 
 The 153 was not traced. `half-peak` had taken 31, 46 with lean trains forced and no packs. Its median here lies between lean and thrifty, so packs' bursts probably made it waver.
-Lean trains now last up to a load of 62% in place of 54%. **That change has not been timed on a calm host.**
+Lean trains now last up to a load of 62% in place of 54%, and return from 48% down in place of 44%. With only the first of those, a busy host still left `half-peak` mostly thrifty. **That change has not been timed on a calm host.**
 
 ## What stands in the way
 

@@ -11,12 +11,12 @@ const (
 	crowdedPercent = 60
 	// Running verdicts ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
 	// machine has the slack for it until its load reaches lacksSlackPercent, and again from hasSlackPercent down.
-	lacksSlackPercent, hasSlackPercent = 62, 44
+	lacksSlackPercent, hasSlackPercent = 62, 48
 	// Running batches ahead too gains only if all executors find a processor at once.
 	lacksSparePercent, hasSparePercent = 38, 30
 	// A machine that runs ahead glances at its load in between, so that a rush to rushPercent ends that soon. The bursts of
 	// a checkpoint or a pack stay below it.
-	rushPercent = 72
+	rushPercent             = 72
 	judgeEvery, glanceEvery = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
