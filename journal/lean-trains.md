@@ -10,7 +10,7 @@ Storage made no packs unless it says so. The commit "Keep the variants of trains
 
 | change | why | its own gain |
 |---|---|---|
-| Under load, a block with batches has its own vote, and waits for a slow train for 3/8 of a beat at most | Transactions waited for verdicts, and batches for the train before | Transactions at `half-peak` took 27, 40, where they had taken 34, 49 |
+| Under load, a block with batches has its own vote, and waits for a slow train for 3/8 of a beat at most | Transactions waited for verdicts, and batches for the train before | Transactions at `half-peak` took 27, 40, where an earlier run on another machine had 34, 49. Not timed between machines |
 | **Lean trains:** batches run once, when final, and only blocks of verdicts run ahead | Running batches ahead gains 4 ms, but wakes 48 executors just as storage works | `half-peak`: 31, 46 on 13.3 cores, against 32, 52 on 13.9 for whole trains |
 | The highest of a seat's last three readings sets the grid | A reading waited for the gateway's loop, so the busiest gateway sealed last | Gateways' times of sealing lay 0.1 ms apart, in place of 0.9 to 1.8 |
 | An executor tells the leader when a final slot with legs gives no report. Only chains that a train still lacks count as late | A copy of a bundle has a hint and no verdict, so its train waited to the limit | Not timed by itself |
