@@ -91,3 +91,17 @@ With trains, half of 200 large legs got tickets and then aborted as `busy`. The 
 | **The same, and a caller stakes no more than stays free** | None aborts, and the others wait under 100 ms, at both paces |
 
 A leg that is too large for a dry run counts as 16 KiB, since the request for a ticket does not give its size. Much larger ones can still abort until their cost shows in the chain's pace.
+
+## The whole workload is still missed
+
+These are all 30 s, in turn, and with everything else that had changed by then.
+
+| | valid bundles committed | worst 5 s |
+|---|---|---|
+| release 0.5.0 | 79.5% (35), 87.0% (1), and a run in which its benchmark panicked | never |
+| now | 85.7% (79), 90.4% (23), 92.2% (14) | never |
+
+The host was busy in all three of the latter, though hardly during the last one's full rate. In that run storage took 1.9 cores, where all others had 0.8 to 1.1. I did not trace that.
+
+The exchange ran 25,000 to 29,000 entries a second, against 21,000 to 26,000 in 0.5.0, and needs 32,000. Its calls' thread ran for 0.50 to 0.56 of the time, and **waited for a core for 0.22 to 0.29**. So the next thing to time is a higher priority for that
+thread alone, which needs a privilege.
