@@ -89,7 +89,26 @@ The same machine gave these in turn. The host's wait in seconds is in brackets.
 | `full-small`, final a second | 102,600 (3), and over 1% of bundles failed | 97,100 (0), likewise |
 
 The 153 was not traced. `half-peak` had taken 31, 46 with lean trains forced and no packs. Its median here lies between lean and thrifty, so packs' bursts probably made it waver.
-Lean trains now last up to a load of 62% in place of 54%, and return from 48% down in place of 44%. With only the first of those, a busy host still left `half-peak` mostly thrifty. **That change has not been timed on a calm host.**
+Lean trains now last up to a load of 62% in place of 54%, and return from 48% down in place of 44%. With only the first of those, a busy host still left `half-peak` mostly thrifty.
+
+Longer runs then met a calm host, which kept the processors waiting for 0.4 to 3.6 s in each. Packs were at work in them.
+
+| bundles; transactions; cores | 9e40df52 | now |
+|---|---|---|
+| `peak` for 25 s | 54, 81; 35, 50; 14.3. 53, 79; 34, 50; 13.8. 53, 80; 34, 49; 13.8 | 54, 80; 35, 55; 15.7. 53, 78; 35, 52; 15.7. 54, 79; 35, 54; 15.7 |
+| `half-peak` for 15 s, with the new limits | not run | 42, 69; 32, 48; 15.4. 36, 64; 29, 43; 15.0. 36, 61; 28, 43; 14.9 |
+
+So paced packs cost `peak` 0.75 cores, and nothing that shows at the p99. `half-peak` is at about 0.88 of the release's 73, where the target is 0.7. To find out why, its variants then took turns, for 13 s each:
+
+| `half-peak`: bundles' median, p99 (cores) | first round | second | third |
+|---|---|---|---|
+| by default, without packs | host busy | 50, 301 (15.2) | 33, 51 (13.3) |
+| lean trains forced | host busy | 48, 170 (16.3) | 45, 78 (16.4) |
+| lean trains forced, without packs | 52, 85 (15.6) | 45, 79 (15.6) | 42, 67 (15.4) |
+| whole trains forced | 42, 88 (18.6) | 30, 47 (15.6) | 35, 75 (18.1) |
+
+The guess was that packs or a wavering choice of train were to blame. But the same work took a sixth more processor time in some runs than in others, with no wait for the host, and the p99 followed that.
+The two fast runs met the target, one of them with packs. So this series settles nothing but that the machine's speed matters more than either.
 
 ## What stands in the way
 
@@ -98,4 +117,4 @@ Lean trains now last up to a load of 62% in place of 54%, and return from 48% do
    Fewer processes, or machines of their own, would change that. Trimming would not.
 3. **One disk.** It is 46% of a receipt's time and 42% of a result's.
 4. **Packs.** Once the first range had ended, all direct writes stood for 10 to 20 ms, five to ten times a second. With lean trains on one machine, packs took bundles from 45, 72 to 62, 140, though the host was busier in the second run (11 s against 4).
-   Runs of 8 s end before that, so the figures above flatter a whole minute.
+   Stripes are now written in paced steps, which leaves the cost in processor time.

@@ -20,5 +20,8 @@ The note of what was answered names a block already, but only the newest, which 
 **Cost.** A checkpoint's label has version 5, with 32 bytes for the block, and each delivered slot one more hash of its header. A state from a snapshot or an earlier release names no block, and is put aside as before.
 More plans keep lost batches, which must then be given up.
 
+**A failure by chance.** The case once failed because the last slot had reached only one executor. The plan then rightly suggests no end, and the case had never chosen one. It now takes the later end, as the manual says.
+`one-executor-has-the-last-slots` stages that split on purpose.
+
 **Tests.** `TestAStateOfANotarizedBlockIsKeptOnlyIfTheEraHasThatBlock` in `internal/executor`, `TestAPlanKeepsAnUnfinishedBlockWhoseStateTheChainHasSaved` and `TestAPlanDropsNoStateThatCannotBeMadeAgain`
 in `internal/tools/recovery`, and the case `only-executors-have-the-last-slots` of `scripts/recovery`.
