@@ -119,6 +119,8 @@ In the simulator no view fails, for any of seven seats, near or across regions. 
 
 ## Stalls in the simulator
 
+`leader-changes`, cut to 20 s, then ran in turn with 9e40df52. Its worst 5 s took 133, 106 and 409 ms, against 230, 108 and 562. The host was busy in all six runs, and least so in the second pair.
+
 One whole `three-zones` ran with these changes, on a host that kept the processors waiting for 725 s. It was overloaded before any fault, and 81.1% of valid bundles committed, with no violation.
 The second zone returned in a calmer spell. Bundles' p99 by second was then 516, 422, 279, 266 and 263 ms, none failed, and all 40 replicas had caught up after 8.5 s.
 

@@ -42,6 +42,7 @@ So the bytes and cores mean something, and the times only that no large loss sho
 | The gateway tells each executor who its feeder is | It is one more state to lose in a restart, and a liar can be named all the same |
 
 The links from feeders to executors were at first dialled for their first push. The slowest bundle of a load's first second then took over 400 ms, where it takes 100 to 140 without zones. Nodes that name a zone now open them at the start.
+With that and with packs, `bytes-at-peak` for 15 s had a p99 of 84, 102 and 349 ms on a host that grew busy, where it had 195 and 179. It sent 2.72 across zones, and kept 1.88.
 
 **Wrong guess.** I first fed only while the beat was at its longest, to spare a light load the further hop. But the beat follows the number of sections, and not their bytes, so one busy chain was never fed.
 Under a light load sections reach the feeder whole, and it waits for no helper. Its push then takes two hops, as the proposal does. That load was not timed.

@@ -137,12 +137,12 @@ start_s3() {
 	PID[s3]=$!
 }
 s3_put() { curl -sfm 20 -o /dev/null -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user test-id:test-secret -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:2}" "http://127.0.0.1:$S3_PORT/$1"; }
-# new_archive NODE...: each gets an empty one of its own in place of any that it has. With WEED set that is a bucket, and else a folder.
+# new_archive NODE...: each gets an empty one of its own in place of any that it has. After start_s3 that is a bucket, and else a folder.
 new_archive() {
 	local n name
 	for n in "$@"; do
 		name=$n-$((++ARCHIVES)); sed -i '/^\[archive\]/,$d' "net/nodes/$n/node.toml"; give_archive "archives/$name" "$n"
-		[ -n "${WEED:-}" ] || continue
+		[ -n "${S3_PORT:-}" ] || continue
 		{ within 90 s3_put "$name" && within 90 s3_put "$name/first" -d x; } || die "making a bucket"
 		sed -i "s|^folder = .*|endpoint = \"http://127.0.0.1:$S3_PORT\"\nbucket = \"$name\"\ncredentials = \"$T/s3.key\"|" "net/nodes/$n/node.toml"
 	done
