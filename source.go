@@ -30,7 +30,7 @@ import "embed"
 //go:embed internal/base/merkle/*[^t].go internal/base/merkle/*[^s]t.go
 //go:embed internal/base/metric/*[^t].go
 //go:embed internal/base/parallel/*[^t].go
-//go:embed internal/base/sig/*[^t].go
+//go:embed internal/base/sig/*[^t].go internal/base/sig/*[^s]t.go
 //go:embed internal/base/sig/eip712/*[^t].go
 //go:embed internal/base/slab/*[^t].go
 //go:embed internal/base/socket/*[^t].go internal/base/socket/*[^s]t.go

@@ -79,7 +79,12 @@ func rootsOf(shown *pb.ExecutorRoots) (*Roots, error) {
 // Status asks a working gateway, or exactly the one named by Via. It fails for a gateway whose stream does not
 // get through, since nothing can be submitted there.
 func (c *Client) Status(ctx context.Context, options ...SendOption) (*Status, error) {
-	return callVia(ctx, c, options, c.status)
+	return callVia(ctx, c, options, func(ctx context.Context, l *link) (*Status, error) { return c.status(ctx, l, false) })
+}
+
+// FreshStatus is Status from answers that the nodes give after this call, so it misses none that has just stopped. It takes up to 3 s.
+func (c *Client) FreshStatus(ctx context.Context, options ...SendOption) (*Status, error) {
+	return callVia(ctx, c, options, func(ctx context.Context, l *link) (*Status, error) { return c.status(ctx, l, true) })
 }
 
 // Stages asks the gateway that Via names how long a submission took there. The result is zero unless that gateway has lately
@@ -115,8 +120,8 @@ func callVia[T any](
 	return answer, nil
 }
 
-func (c *Client) status(ctx context.Context, l *link) (*Status, error) {
-	reply, err := l.unary.Status(ctx, &pb.StatusRequest{})
+func (c *Client) status(ctx context.Context, l *link, fresh bool) (*Status, error) {
+	reply, err := l.unary.Status(ctx, &pb.StatusRequest{Fresh: fresh})
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,25 @@ type object = map[string]any
 
 func hexOf(v codec.Value) string { return hex.EncodeToString(codec.Encode(v)) }
 
-// TestVectors pins every format that a client signs or verifies. The TypeScript tests read the same file.
+// TestVectors pins every format that a client signs or verifies. The TypeScript tests read the same file. Its keys are:
+//
+//	submissions              drafts, with their id and signed bytes. not_before is 0. Arguments are compact JSON, and {} if null.
+//	                         The decider "" is the bundle's one contended chain, and "-" is none
+//	final_header             the one by which to judge all the statements
+//	commit, abort, absence   words on the last submission. The last two are each one chain's
+//	ahead                    chain 2's word on it, signed ahead. All but "holds" must be refused
+//	reading                  chain 1's answer to balance with {"of":1}
+//	listing                  a page of the second user's history on chain 2, before 350.2, with limit 1
+//	span, cut_spans          spans of chain 2 from slot 100
+//	registry                 proven_registry adds a chain and replaces executors. Under members it hands over, and the other two
+//	                         must be refused
+//	receipt, sections        a saved batch, and the roots of sections whose byte i is i × i + 1
+//	invalid_proofs           proofs that hold or not
+//	log_proofs               bundles with their logs
+//	version_4                a network of its own, with a bundle that all three kinds of signer sign, entries of chain 1 that count
+//	                         or not, a pass with its digest, and the registries of two made-up later releases
+//	signatures, zero_signer  cases on which Ed25519 libraries differ, and a leg that nodes refuse
+//	stream                   frames of the stream
 func TestVectors(t *testing.T) {
 	v := vectors{t, sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 7, Gateways: 1, Chains: 3, Executors: 3},
 		func(g *wire.Genesis) {

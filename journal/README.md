@@ -33,8 +33,10 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Taking back lost slots, and other tests on real processes](bugs/lost-slots-taken-back.md)
 - [What a node's return costs](returns.md)
 - [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), [trains at the peak](trains-at-peak.md), and [on separate machines](trains-on-a-fleet.md)
+- [Ten times the peak, in turn with 0.5.0](against-the-release-on-a-fleet.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
 - [Lean trains, and a vote for each beat's batches](lean-trains.md)
+- [What packs cost the peak](packs-at-the-peak.md), and shorter beats once more
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
 - [A brief in place of the overview](briefs.md)
@@ -95,6 +97,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Calls in parallel](parallel-calls.md)
 - [A rush on one market](rush-on-one-market.md)
 - [Where the time goes in a rush](rush-at-the-limit.md)
+- [Trimming a rush](rush-trims.md)
 - [The return from a crash](return-from-a-crash.md)
 
 ## Gateways
@@ -222,6 +225,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [The last check of version 3](last-check.md)
 - [The last sweep of version 4](last-sweep-of-version-4.md)
 - [The last check of version 4](last-check-of-version-4.md)
+- [The last check and the last runs of version 6](last-check-of-version-6.md)
 - [Four small wrong answers](small-wrong-answers.md)
 - [Leads about the gateway and the clients, and what came of them](gateway-leads.md)
 - [Leads on applications and the resolution of bundles, and what came of them](leads-in-applications.md)
@@ -230,6 +234,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Six known issues that no rule can mend](what-no-rule-can-mend.md)
 - [Seven failures in 9,500 new seeds](seeds-past-a-bound.md)
 - [Three tests at other seeds, and a check that failed once](tests-at-other-seeds.md)
+- [A sweep of trains, packs, zones and upgrades together](sweep-of-version-6.md)
 - [Two failures of the simulator that we could not bring back](unexplained-seeds.md)
 - [A bundle once expired on a network that had just grown to 400 chains](unexplained-expiry.md)
 - [Failures that da203992 left unexplained](failures-left-by-da203992.md)

@@ -26,3 +26,14 @@ A view of an aborted bundle asks for its ending, and the gateway recorded every 
 fix is where outcomes are recorded, and not in the explorer: only a submission that ends in a slot after its arrival counts.
 
 A search took whatever no chain knew for an account. Absence proves nothing while a chain is paused or the id is on its way, so the search now decides only on evidence.
+
+## A status that missed a stop
+
+A gateway reused its last probe for a second, and took any message of the second before for an answer. So `status` said "healthy" for up to two seconds after a node had stopped, and a script that
+restarts zone after zone could take down the next too early. The manual first told operators to wait five seconds.
+
+| option | why it lost or won |
+|---|---|
+| Count a node without a link as silent | It misses a node that has restarted since the probe and is not ready, and a machine that has lost its power |
+| Have every status wait for a new probe | Clients use the call as a quick question, and installed ones too |
+| **A request can ask for a fresh status** | It waits for the next probe, which asks every node and counts only the answers. Probes stay a second apart, so callers cannot add to the nodes' work |

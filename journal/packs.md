@@ -1,7 +1,7 @@
 # History in certified packs
 
 **State.** Packs are the only way in which storage keeps history, and have no setting. [Making them the default](#making-them-the-default) has what that took and what it measured.
-[What remains](#what-remains) lists the rest.
+[Finishing them](#finishing-them) has the last losses and costs, and [What remains](#what-remains) the rest.
 
 **Problem.** An earlier study measured release 0.5.0. It keeps each saved byte 3.6 times for ever, or 5.2 times if submissions are small.
 At the peak's 50 MB a second and list prices, the study put bytes at $930,000 in the first year, which is 25 times the processors.
@@ -27,9 +27,9 @@ One Merkle root covers every chunk.
 | choose the rate | `CodingFor`, from the number of signers |
 | build | `Builder`. It holds 32 MiB of open frames, one row, and a few bytes for each frame and chunk. Slices' spare room can double the first |
 | check a chunk, for a read, an audit, a repair or an adoption | `CheckChunk` |
-| read | `Reader`, over `Stripes`, which rebuilds what a holder withholds or forges |
-| vouch | `Stripes.Verify` |
-| make a lost stripe again | `Stripes.Repair`, or `Copier` |
+| read | `Extent` and `Frame`, with `RebuildData` for what a holder withholds or forges |
+| vouch | `Verifier` |
+| make a lost stripe again | `Copier` |
 | decide on a receipt; decide on a certificate | `CheckVouchers`; `CheckPlace` and `CheckReceipts` |
 
 A valid section is kept as its bytes, and coding them again gives the ordered root, so installed clients can check it as they do today. An invalid one is kept as the
@@ -195,7 +195,7 @@ took the slot from a repair that was not settled yet, and the record went as was
 ### What stayed of the old path, and why
 
 I meant to delete the archiving of shards. But packs adjoin from slot 1, so after an upgrade the new shards wait until all of the old history is packed, which can take weeks. Lower rates would not help there, nor behind a lost batch.
-So shards still go to the archive while packs are behind, from a tight disk or during that backlog, and pages are still folded for them. Only the order in which segments left is gone (`turns.go`), with its promise that a restore finds no hole.
+So shards still go to the archive while packs are behind, from a tight disk or during that backlog, and pages are still folded for them. Only the order in which segments left went (`turns.go`), which was a mistake: see [below](#finishing-them).
 `harborline prune` deletes such files once they are covered, by the rule that releases segments.
 
 ### Figures
@@ -226,15 +226,83 @@ Each node that is asked decodes the pack's index, a frame of blocks and a frame 
 
 What is left of small submissions is mostly hashes and keys, which do not compress. So 2.4 takes one of the first two rows below.
 
+## Finishing them
+
+### Losses
+
+| what could happen | cause | now |
+|---|---|---|
+| `prune --delete` took the only shards of slots that a recovery had given up | The index forgets those batches, and a file that it knew nothing of counted as covered | Every file of an era that lost slots stays. Telling them apart would mean reading them all, with the node stopped |
+| `recover` called an earlier end free, though a silent node's stripe would have completed a pack | It counted only shards | It shares `pack.Shelves` with the search for lost batches. Both also allow for a node that has its shards, and so names no pack |
+| A restore from archives ended early | Segments left by number, while repairs and copies lie at the log's end | `turns.go` is back, with its tests |
+| The same, for good | The shards beside lost slots, or of a broken pack, waited for a pack that would never come | They go to the archive at once |
+| No node got ready after all had made new indexes | The walk back stood at a lost slot | It reads that block from the later pack |
+
+The test of a loaded backup failed once on a starved machine, with no loss. A pack had been ordered between the copies of the sequencers and of storage, so a restored node rightly lacked its shards, and warned of an old disk. It now says what happened.
+
+### Rot is not loss
+
+A tester rotted all 12 stripes of a pack, but at most 5 chunks of a row. Every payment could be fetched, yet `loss show` listed 295 batches for 70 s. Nodes did not name a stripe with one bad chunk, so the search never tried the pack.
+Naming them all would have left a true loss "busy" for ever. Taking a failed read of damaged stripes for a loss, as first planned, would have given up data whenever a node was busy. The missing fact was why a chunk does not come.
+A holder now says when it has looked and its chunk is missing or wrong. A reader tells the search that a section is unreadable, and whose chunks it has not heard of. The batch is lost only if those are all named as gone, and otherwise the search is unsure.
+It reads every section, since rot can spare the smallest.
+
+### Bytes
+
+Executors' events name accounts as 64 hex digits, between ids and signers that are random bytes. One Huffman table for both spent over five bits on a digit. History now keeps such strings as their 32 bytes.
+On the files of 40 chains, blocks shrank from 11.98 to 10.35 MB, in the same time. Zstandard's default level would have saved 0.2% in place of 14%. I had first meant to leave out each record's root, which I put at 4%.
+
+| one run of 20 s each | storage | executors | sequencers | all | required |
+|---|---|---|---|---|---|
+| `bytes-of-small` | 1.24 | 0.80 | 0.27 | **2.31** | 2.4 |
+| `bytes-at-peak` | 1.69 | 0.15 | 0.05 | **1.89** | 1.95 |
+
+The same would take perhaps 4% off packs of small submissions. It was not needed, so their format stayed.
+
+### Processor time
+
+Short runs had put packing at 0.75 cores. The first pack is not even verified before a run's 30th second, and in a long run it took 3.7 or more. I expected the compressor to lead. It was hashing, at 49 times the saved bytes, and then the drafts.
+
+| change | its own gain |
+|---|---|
+| A checked chunk keeps its digest, and a node guards its own draft by a checksum | SHA-256 took 1.47 s in place of 2.85, for 80 MB on 12 simulated nodes |
+| Zstandard's fastest level | 2.9 ms for a saved MB in place of 8.3. It keeps 0.04 more at the peak, or 0.02 of small submissions |
+| Both | 3.7 s in place of 6.5 for those 80 MB, without the simulated disks |
+| Vouchers verify rows as they come, and write no draft | By count, drafts take 3.4 bytes for each saved one in place of 8.5. Not timed apart |
+
+The simulated figures are from one profile each, on a busy machine. One pair of whole `peak` runs showed no gain: storage took 2.87 cores before and 2.97 after, with its profiler on. The host took away about 200 s of processor time from each, and I did not count
+the packs that each had made, so that pair decides nothing. In the calm seconds of other runs, with these changes and the pacing of stripes, storage took 4.5 to 4.9 cores in its steady state, where it had taken 5.5 to 6.3. Without packs it takes 1.2.
+
+With one draft, a builder's restart would have held its range for two minutes, and had the next hour's packs coded 6 of 12. So an offer without a draft ends its turn, and counts against no signer.
+
+Half of the hashing that is left codes each section again, at each of four vouchers. Only that shows it valid. The builder has done so once already as it fetched, and could skip it for about 0.1 cores. But its check is the only
+honest one beside three liars, and the only one in a group without any, so it stays.
+
+### Old submissions
+
+Four nodes each read and decoded the same frames to make one shard each, and a page's next submission went to four others. Now an answer says that it came from a pack. The reader then asks one node for enough shards, and the same
+node for neighbouring slots. A false word costs one round trip.
+
+`BenchmarkOldSubmissions` ran three times for each version, in turn, on 4 cores of an overloaded machine, with 4 storage nodes and folders as archives. These are medians in ms.
+
+| | 0.5.0 | packs |
+|---|---|---|
+| a page's 20 submissions, one after another | 73, 44, 62 | 37, 40, 40 |
+| one from anywhere | 4.2, 4.9, 5.2 | 4.5, 4.9, 4.5 |
+| a page of 20 outcomes | 5.5, 4.7, 4.7 | 4.5, 4.5, 5.5 |
+
+Its whole history fits in the nodes' memory, so many single reads find their frames there. From a bucket, a frame that is not in memory takes three reads in a row: the index, the blocks and the section. That was not timed.
+
 ## What remains
 
 | gap | what it would take |
 |---|---|
-| Outcomes are archived by each of a chain's executors, which is 0.9 of what small submissions cost | Files of fixed ranges that are named by their content. They save only where a chain's executors share one archive, which the benchmark's and the manual's layouts do not |
+| Outcomes are archived by each of a chain's executors, which is 0.8 of what small submissions cost | Files of fixed ranges that are named by their content. They save only where a chain's executors share one archive, which the benchmark's and the manual's layouts do not |
 | Sequencers archive the blocks that packs have too: 0.05, or 0.28 | Serving old blocks from packs. A sequencer's page also starts with the ledger's state, which no pack has, and the walk back and a builder after a recovery need blocks. Only then can the archiving half of `disklog` go |
-| Reading old submissions takes several times as long | Asking one node for the whole section, which the gateway checks anyway |
-| If every member makes a new index while `lost_slots` covers a slot that ordered a pack, none gets ready | Reading that block from the next pack |
-| `recover` counts only shards when it weighs what silent nodes may have | The packs that `Debts` now names |
+| If every member makes a new index while `lost_slots` covers a slot that ordered a pack, and no pack has that slot, none gets ready | Finding the older packs on the shelves, without their certificates |
+| `recover` does not look in packs for the batches of blocks that are not final | Asking the nodes for those sections |
+| The search for lost batches tries no pack that has fewer stripes than it needs, though a small section may lie wholly in one that is left | Trying those too, without letting one liar's made-up pack stall the search |
+| `prune` keeps all files from before a recovery that gave up slots | Reading their records |
 | A start reads the whole list of packs from the index, about 3 million for a year at the peak | Keeping the slots of each coding in the checkpoint |
 | A sequencer that lies can pad a block's proof with true descendants, which a builder then keeps | A bound in `Verify` |
 | An archive that keeps no versions of a locked object cannot mend a damaged stripe, whose name is fixed | A second name |

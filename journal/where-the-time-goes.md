@@ -98,7 +98,7 @@ Longer runs then met a calm host, which kept the processors waiting for 0.4 to 3
 | `peak` for 25 s | 54, 81; 35, 50; 14.3. 53, 79; 34, 50; 13.8. 53, 80; 34, 49; 13.8 | 54, 80; 35, 55; 15.7. 53, 78; 35, 52; 15.7. 54, 79; 35, 54; 15.7 |
 | `half-peak` for 15 s, with the new limits | not run | 42, 69; 32, 48; 15.4. 36, 64; 29, 43; 15.0. 36, 61; 28, 43; 14.9 |
 
-So paced packs cost `peak` 0.75 cores, and nothing that shows at the p99. `half-peak` is at about 0.88 of the release's 73, where the target is 0.7. To find out why, its variants then took turns, for 13 s each:
+So paced packs seemed to cost `peak` 0.75 cores, and nothing at the p99. [Longer runs showed over 3 cores](packs-at-the-peak.md). `half-peak` is at about 0.88 of the release's 73, where the target is 0.7. To find out why, its variants then took turns, for 13 s each:
 
 | `half-peak`: bundles' median, p99 (cores) | first round | second | third |
 |---|---|---|---|

@@ -372,3 +372,29 @@ func (e notingEnv) WriteDirect(file vfs.File, data []byte, offset int64, done fu
 		e.Env.WriteDirect(file, data, offset, done)
 	}
 }
+
+// A standby that is called only since the chain is busy must not add a third check of each signature to the machine's load.
+func TestAServingStandbyTakesTheWordThatComesWhileItsCallsRun(t *testing.T) {
+	t.Parallel()
+	w, _, _, standby := restingWorld(t, 9, 1)
+	standby.WorkTime = 30 * time.Millisecond
+	w.Distance = func(from, to *sim.Node) time.Duration { // so that the word comes after its slot
+		if from.ID.Role == wire.RoleExecutor && to == standby {
+			return 25 * time.Millisecond
+		}
+		return 0
+	}
+	outcomes, vouched := w.metric(standby, "outcomes_total"), w.metric(standby, "vouched_entries_total")
+	for range 200 {
+		batch := make([]*wire.Submission, 64) // for which a primary vouches at once
+		for i := range batch {
+			batch[i] = w.pay(1)
+		}
+		w.submit(0, batch...)
+		w.gateway(0).Send(&wire.TakeOver{}, standby.ID)
+		w.Run(5 * time.Millisecond)
+	}
+	outcomes, vouched = w.metric(standby, "outcomes_total")-outcomes, w.metric(standby, "vouched_entries_total")-vouched
+	require.Greater(t, vouched, outcomes/3, "it was none")
+	w.requireSameRoots(1)
+}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
 )
@@ -35,6 +37,38 @@ func TestStatusTellsNodesThatAnswerFromThoseThatWork(t *testing.T) {
 		require.NoError(t, w.Node(id).Start())
 	}
 	require.Equal(t, emptied, unready())
+}
+
+func TestAFreshStatusMissesNoNodeThatHasJustStopped(t *testing.T) {
+	w := newWorld(t)
+	unwell := func() (nodes []wire.NodeID) {
+		status, no := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.Status, *refusal.Error)) { g.Status(true, done) })
+		require.Nil(t, no)
+		for _, node := range status.Nodes {
+			if !node.Answering || node.Unready {
+				nodes = append(nodes, node.Node)
+			}
+		}
+		return nodes
+	}
+	for _, id := range []wire.NodeID{w.Network.Sequencers().Nodes[1], w.Network.Storage().Nodes[1], w.Network.Executors(1).Nodes[1]} {
+		w.commits(5*time.Second, w.send(add(1), add(2)))
+		w.status() // as a monitor would ask
+		w.Node(id).Kill()
+		require.Equal(t, []wire.NodeID{id}, unwell())
+		require.NoError(t, w.Node(id).Start())
+		w.Run(10 * time.Second)
+		require.Empty(t, unwell())
+	}
+
+	emptied := w.Network.Storage().Nodes[1:] // too many to rebuild the batches, so their last answers no longer hold
+	for _, id := range emptied {
+		w.Node(id).Wipe()
+	}
+	for _, id := range emptied {
+		require.NoError(t, w.Node(id).Start())
+	}
+	require.Equal(t, emptied, unwell())
 }
 
 func TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt(t *testing.T) {

@@ -264,7 +264,7 @@ func (w *world) requireTotal(via int, chain wire.ChainID, want int) {
 
 func (w *world) status() *gateway.Status {
 	status, _ := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.Status, *refusal.Error)) {
-		g.Status(func(s *gateway.Status) { done(s, nil) })
+		g.Status(false, done)
 	})
 	return status
 }

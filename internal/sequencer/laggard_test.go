@@ -51,7 +51,7 @@ func TestALaggardThatTheQuorumComesToNeedIsSoonHeard(t *testing.T) {
 		switch m.(type) {
 		case *wire.History:
 			return nil
-		case *wire.Proposal, *wire.Vote:
+		case *wire.Proposal, *wire.Vote, *wire.VoteMACs:
 			if to == victim {
 				live++
 			}

@@ -89,6 +89,44 @@ func TestTheBeatGrowsWhileCrowdedMachinesAreSlow(t *testing.T) {
 	require.Zero(t, c.timeouts())
 }
 
+func TestARushUndoesTheStretchOfSteadySlots(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, func(g *wire.Genesis) { g.Params.SteadySlots = true })
+	for _, n := range c.sequencers {
+		n.Crowded = true
+	}
+	c.WorkTime, c.gateway.sending = 25*ms, true
+	c.Run(2 * time.Second)
+	c.gateway.sending = false
+	interval := c.Network.Params.SlotInterval()
+	require.Greater(t, c.gateway.follower.Interval(), 2*interval)
+	c.gateway.cfg.Send(&wire.Rush{}, c.Network.Sequencers().Nodes...)
+	slots := c.slotsIn(100 * interval)
+	require.Greater(t, slots, 50)
+	require.LessOrEqual(t, slots, 105, "and no more")
+}
+
+// The timeouts are long after slow views, and a short outage then takes votes that every member waits for.
+func TestLostVotesCostNoLongTimeout(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	usual := c.WorkTime
+	c.WorkTime, c.gateway.sending = 800*ms, true
+	c.await(time.Minute, "long timeouts", func() bool {
+		return !slices.ContainsFunc(c.sequencers, func(n *sim.Node) bool { return c.metric(n, "timeout_seconds") < 1 })
+	})
+	c.WorkTime, c.gateway.sending = usual, false
+	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.Kind == wire.Notarize {
+			return nil
+		}
+		return m
+	}
+	c.Run(1200 * ms)
+	c.tamper = nil
+	require.Positive(t, c.slotsIn(600*ms))
+}
+
 func TestACrowdedBeatCoversTheReportsOnAThriftyTrain(t *testing.T) {
 	c := loaded(t)
 	for _, n := range c.Nodes() {

@@ -59,7 +59,7 @@ func (n *Node) archiveFault() bool {
 // Movable implements disklog.Owner. A new index reads a segment before it leaves, unless the room is needed.
 func (n *Node) Movable(segment disklog.Segment) bool {
 	u, p := &n.upkeep, &n.books.checkpoint
-	return !n.awaitsPacks() && segment < u.settled && segment != u.compactAt.Segment() && !slices.Contains(u.emptied, segment) &&
+	return segment < u.settled && segment != u.compactAt.Segment() && !slices.Contains(u.emptied, segment) &&
 		(!p.scanning() || segment < p.ScanAt.Segment() || n.room.Spent())
 }
 

@@ -52,10 +52,7 @@ func (h *packingHost) Entered(after wire.Slot, most int, done func([]wire.Catalo
 	}, func(error) { done(found) })
 }
 
-func (h *packingHost) Unpacked() spans.Set[wire.Slot] {
-	p := &h.books.checkpoint
-	return spans.Set[wire.Slot]{}.With(slots{Until: p.PackedTo}).Without(p.Packed...)
-}
+func (h *packingHost) Unpacked() spans.Set[wire.Slot] { return h.books.checkpoint.unpacked() }
 
 func (h *packingHost) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) {
 	h.cfg.After(0, func() { (*Node)(h).serve(&read{from: h.cfg.Self, ask: ask, respond: answer}) })

@@ -42,6 +42,8 @@ type index struct {
 	archived   func(disklog.Segment) bool
 	dropped    func(disklog.Segment) bool
 	lostSlots  spans.Set[wire.Slot]
+	// uncertified has the slots whose packs this start has forgotten for a new era. Their shards may rightly have gone.
+	uncertified slots
 	// undecided has the segments with an unclaimed record that a gap may have ordered, and the slots that can tell.
 	undecided  map[disklog.Segment]slots
 	hasGapFile *bool // nil until that is known
@@ -61,6 +63,7 @@ type checkpoint struct {
 	Unclaimed       wire.Slot        // the last that could order a record which it entered
 
 	Archived disklog.Segment // one of the last to leave for the archive, which the catalog must list
+	Passed   wire.Slot       // the latest that was the oldest of such a segment
 	marks
 
 	Era   wire.EraRank     // that the slots are of
@@ -74,8 +77,6 @@ type checkpoint struct {
 	PackedTo wire.Slot            // the last of the packs that the slots up to Head have ordered
 	Packed   spans.Set[wire.Slot] // up to there, and in no gap: those whose shards the node need not have
 	Striped  wire.Slot            // the node has held its stripes of the packs up to here
-
-	unused wire.Slot // since release 0.5.0
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
@@ -105,7 +106,7 @@ type debt struct {
 // mayBeSigned reports whether a node that holds the batch has to take it that its receipt is in the certificate.
 func (d debt) mayBeSigned() bool { return d.lost || d.unlisted }
 
-// usage decides when a segment is compacted, and released. A crash can make it count a record twice.
+// usage decides when a segment is compacted, archived and released. A crash can make it count a record twice.
 type usage struct {
 	Live, Dead uint64
 	Damaged    bool
@@ -149,7 +150,7 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		codec.Uint(c, &p.Folded)
 	}
 	if version > 4 {
-		codec.Uint(c, &p.unused)
+		codec.Uint(c, &p.Passed)
 	}
 	if version > 5 {
 		codec.Uint(c, &p.PackedTo)

@@ -198,7 +198,7 @@ func (n *Node) listKept(ask *wire.AskShards, answer func(wire.Message)) {
 		return
 	}
 	n.listingDebts = true
-	n.serve(&read{from: n.cfg.Self, ask: ask, respond: func(read *wire.Shards) {
+	n.serve(&read{from: n.cfg.Self, ask: ask, search: true, respond: func(read *wire.Shards) {
 		list := &wire.Shards{Answers: make([]wire.ShardAnswer, len(read.Answers))}
 		for i, a := range read.Answers {
 			list.Answers[i].Cause = a.Cause

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -207,8 +208,10 @@ func TestARestoreRaisesNoAlarmForALastSegmentThatWasRewrittenAfterTheBackup(t *t
 	r.startWithoutIndex()
 	require.NoError(t, r.core(0).log.Roll()) // as at its next batch
 	r.Run(10 * time.Second)
-	r.Filter = nil
+	n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: reserveBytes - 1, TotalBytes: 100 << 30}) // so that no shard waits for a pack
 	require.True(t, r.RunUntil(10*time.Second, func() bool { return r.core(0).log.Archived(open) }))
+	makeRoom(n)
+	r.Filter = nil
 	r.awaitReady(20*time.Second, 0)
 	r.Run(3 * flushEvery)
 	r.requireHoldsAll(0)

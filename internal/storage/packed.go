@@ -122,6 +122,7 @@ func (u *update) forgetPacks(seatAdded, kept wire.Slot) {
 	p.Packed, p.Striped = p.Packed.Without(slots{After: p.PackedTo, Until: was}), min(p.Striped, p.PackedTo)
 	if gap := (slots{After: max(p.PackedTo, seatAdded), Until: min(was, kept)}); !gap.Empty() {
 		u.addGap(gap)
+		u.uncertified = gap
 	}
 }
 

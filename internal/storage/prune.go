@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
@@ -93,17 +92,17 @@ func findCovered(cfg node.Config, name string, needed map[disklog.Segment]bool, 
 	if c.Archived, err = disklog.OpenArchive(cfg, name); err != nil {
 		return c, err
 	}
-	sizes, err := c.Sizes()
+	all, err := c.List()
 	if err != nil {
 		c.Close()
 		return c, err
 	}
-	for _, segment := range slices.Sorted(maps.Keys(sizes)) {
+	for _, file := range all {
 		files := &found.Needed
-		if !needed[segment] {
-			files, c.segments = &found.Covered, append(c.segments, segment)
+		if !needed[file.Segment] && !file.OfLostEra { // the index forgets the batches of given-up slots, which no pack has
+			files, c.segments = &found.Covered, append(c.segments, file.Segment)
 		}
-		files.Count, files.Bytes = files.Count+1, files.Bytes+sizes[segment]
+		files.Count, files.Bytes = files.Count+1, files.Bytes+file.Bytes
 	}
 	return c, nil
 }

@@ -28,6 +28,11 @@ func (p *checkpoint) striped() spans.Set[wire.Slot] {
 	return p.Packed.Without(slots{After: p.Striped, Until: math.MaxUint64})
 }
 
+// unpacked has the slots of ordered packs whose shards must stay all the same.
+func (p *checkpoint) unpacked() spans.Set[wire.Slot] {
+	return spans.Set[wire.Slot]{}.With(slots{Until: p.PackedTo}).Without(p.Packed...)
+}
+
 // unread has the slots that may have ordered a record which no slot has claimed, and whose shards must stay. A node reads no packed slot.
 func (p *checkpoint) unread(releasable spans.Set[wire.Slot]) spans.Set[wire.Slot] {
 	return spans.InAtLeast(1, p.Gaps, p.Packed.Without(releasable...))
@@ -47,8 +52,11 @@ func (u usage) allReleasable(releasable spans.Set[wire.Slot], packsKeepUp bool) 
 	if u.Oldest == 0 {
 		return u.Live > 0 && packsKeepUp && len(releasable) > 0
 	}
-	return len(spans.Set[wire.Slot]{{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)}}.Without(releasable...)) == 0
+	return within(releasable, u.slots())
 }
+
+// slots is for a usage that knows its oldest.
+func (u usage) slots() slots { return slots{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)} }
 
 // awaitsPacks reports whether shards stay on the disk until they are packed. They do while there is room, or packs keep up. The history
 // of an earlier release comes first and may take weeks, during which no backup could do without the archive.

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +128,31 @@ func (r *rig) recover() {
 		n.Teach(r.known)
 	}
 	r.Run(0)
+}
+
+// So it is if a pack is ordered between the backups of the sequencers and of storage.
+func TestShardsThatWentForALostCertificateRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	n, restore := r.nodes[0], r.runPastABackup()
+	first := r.sent[0]
+	n.Kill()
+	require.NoError(t, n.Start())
+	u := r.core(0).index.begin()
+	u.enterPacks([]wire.CatalogEntry{{Pack: wire.Pack{Coding: network.CodingFor(0), First: 1, Last: first.slot, Bytes: 2, IndexBytes: 1}, At: u.checkpoint.Head}})
+	u.unplace(first.root)
+	require.NoError(t, errors.Join(u.commit(), u.flush()))
+	n.Kill()
+	restore()
+	r.recover()
+
+	var log strings.Builder
+	r.Log, n.Network = &log, r.known
+	require.NoError(t, n.Start())
+	r.awaitReady(time.Minute, 0)
+	require.NotEmpty(t, r.ask(0, first).Shards)
+	require.NotContains(t, log.String(), "damaged")
+	require.Contains(t, log.String(), "certificate of a pack")
 }
 
 func TestANodeThatIsAheadOfANewEraForgetsTheLostSlotsAndKeepsTheRest(t *testing.T) {

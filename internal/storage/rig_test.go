@@ -22,8 +22,12 @@ const (
 	batchLife = 40
 )
 
-var network = sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 12, Gateways: 2, Chains: 9, Executors: 1},
-	func(g *wire.Genesis) { g.Params.BatchLife = batchLife }, sim.WithAdmin)
+var network = newNetwork(func(*wire.Genesis) {})
+
+func newNetwork(edit func(*wire.Genesis)) *wire.Network {
+	return sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 12, Gateways: 2, Chains: 9, Executors: 1},
+		func(g *wire.Genesis) { g.Params.BatchLife = batchLife }, sim.WithAdmin, edit)
+}
 
 // rig is real storage nodes among a scripted gateway, log and reader.
 type rig struct {
@@ -69,6 +73,10 @@ func newRig(t *testing.T, seed uint64) *rig { return newRigWith(t, seed, Start) 
 
 // newRigWith starts the first storage node in a way of its own.
 func newRigWith(t *testing.T, seed uint64, start node.Start) *rig {
+	return newRigOn(t, network, seed, start)
+}
+
+func newRigOn(t *testing.T, network *wire.Network, seed uint64, start node.Start) *rig {
 	r := &rig{
 		World: sim.NewWorld(seed, network), t: t, known: network,
 		byRoot: map[sig.Hash]*sent{}, feeds: map[wire.NodeID]*feed{}, answers: map[wire.NodeID]*wire.Shards{},

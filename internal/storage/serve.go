@@ -31,6 +31,7 @@ type read struct {
 	from     wire.NodeID
 	ask      *wire.AskShards
 	respond  func(*wire.Shards) // nil unless a stranger asks, or the node itself
+	search   bool               // for lost batches
 	known    []location         // by section: from a page or the intake, or zero
 	paged    []askedPage        // answered as busy, until they are recalled
 	located  bool               // its pages have been recalled
@@ -209,8 +210,8 @@ func (n *Node) finishRead(r *read, err error) {
 
 // reply asks the packs for what the node has no shard of.
 func (n *Node) reply(r *read) {
-	if r.bytes < maxAnswerBytes {
-		n.packs.Complete(r.from, r.ask.Sections, r.answers, func() { n.sendAnswers(r) })
+	if r.bytes < maxAnswerBytes || r.search {
+		n.packs.Complete(r.from, r.ask, r.search, r.answers, func() { n.sendAnswers(r) })
 	} else {
 		n.sendAnswers(r)
 	}
@@ -220,7 +221,7 @@ func (n *Node) sendAnswers(r *read) {
 	for i := range r.answers {
 		if a := &r.answers[i]; a.Cause == wire.StorageNotFound {
 			a.Cause = n.lacking() // the batch may have turned into a debt meanwhile
-		} else if r.ask.One && len(a.Shards) > 1 {
+		} else if r.ask.One && !r.search && len(a.Shards) > 1 {
 			a.Shards = a.Shards[:1]
 		}
 	}

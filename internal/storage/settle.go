@@ -79,6 +79,7 @@ type round struct {
 	reach, closed      wire.Slot // for reachFile and closedFile, if not zero
 	from, scrubAt      disklog.Position
 	emptied            []disklog.Segment // to be deleted
+	seal               disklog.Segment   // to be sealed, if it is the open one
 	keptFrom           disklog.Segment   // the first that stays though it is packed
 	packsKeepUp        bool
 	packs              []wire.CatalogEntry
@@ -98,8 +99,9 @@ type round struct {
 	freed        []disklog.Segment // of the emptied
 	complete     wire.Slot
 	wasteful     []disklog.Segment
-	arePacked    bool     // those, as far as their usage shows
-	sealed       bool     // the last segment, so that it can be compacted
+	arePacked    bool // those, as far as their usage shows
+	turns        turns
+	sealed       bool     // the last segment, so that it can be compacted or archived
 	settlings    []*batch // the originals of held
 }
 
@@ -195,7 +197,8 @@ func (n *Node) settle() {
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
-	r.flush = len(r.emptied) > 0 || (due && !n.writer.Full())
+	r.seal, n.upkeep.seal = n.upkeep.seal, 0
+	r.flush = len(r.emptied) > 0 || r.seal != 0 || (due && !n.writer.Full())
 	if n.newest() > n.reach && n.ticks >= k.reachAt {
 		r.reach, k.reachAt = n.newest(), n.ticks+ticksPerSecond-(n.ticks+1)%ticksPerSecond
 	}
@@ -317,7 +320,12 @@ func (n *Node) run(r *round) (err error) {
 		if r.wasteful, err = x.wasteful(n.log, r); err != nil {
 			return err
 		}
-		if open := n.log.End().Segment(); slices.Contains(r.wasteful, open) {
+		if n.cfg.Archiving.Archive != nil {
+			if r.turns, err = x.turns(); err != nil {
+				return err
+			}
+		}
+		if open := n.log.End().Segment(); slices.Contains(r.wasteful, open) || (open != 0 && r.seal == open) {
 			r.wasteful, r.sealed = nil, n.log.Roll() == nil // a failure comes up again at the next append
 		}
 	}
@@ -380,7 +388,9 @@ func (n *Node) conclude(r *round) {
 	k := &n.books
 	if r.flush {
 		k.flushed, k.unflushed = n.cfg.Now(), r.sealed
-		n.flushed(r)
+		if n.flushed(r); r.sealed && r.seal != 0 { // others wait for that segment, which the next flush settles
+			k.flushed = time.Time{}
+		}
 	}
 	if r.dropErr != nil {
 		n.cfg.Log.Warn("deleting a rewritten segment failed; trying again later", "error", r.dropErr)

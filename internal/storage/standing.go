@@ -144,7 +144,11 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 // foundLoss notes that a batch which the node signed for is not on its disk.
 func (n *Node) foundLoss(slot wire.Slot) {
 	s := &n.standing
-	if !s.warned && !n.books.checkpoint.reindexing() {
+	switch {
+	case s.warned || n.books.checkpoint.reindexing():
+	case n.index.uncertified.Has(slot):
+		n.cfg.Log.Info("the recovery has lost the certificate of a pack; getting its shards back in the background", "slot", slot)
+	default:
 		n.cfg.Log.Warn("the disk is empty or old, or the archive is damaged; rebuilding the shards in the background", "slot", slot)
 	}
 	s.rebuildTo, s.founding, s.warned = max(s.rebuildTo, slot), false, true

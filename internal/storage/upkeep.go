@@ -38,6 +38,9 @@ type upkeep struct {
 	wasteful  []disklog.Segment // to be copied next
 	compactAt disklog.Position  // zero unless a segment is being copied
 	emptied   []disklog.Segment // copied, and waiting for a round to delete them
+
+	turns turns
+	seal  disklog.Segment // the open one, once its turn for the archive has come
 }
 
 // wasteful returns the segments that packs cover, or else one that is worth compacting. So is one without an entry, which a crash just
@@ -57,6 +60,7 @@ func (x *index) wasteful(log *disklog.Log, r *round) (found []disklog.Segment, _
 		} else if log.Archived(segment) {
 			forget.forget(segment)
 			forget.checkpoint.Archived = max(forget.checkpoint.Archived, segment)
+			forget.checkpoint.Passed = max(forget.checkpoint.Passed, u.Oldest)
 		}
 		return true
 	})
@@ -97,7 +101,7 @@ func (x *index) spares(p *checkpoint, u usage, oldReceiptsExpired bool) bool {
 
 func (n *Node) flushed(r *round) {
 	u := &n.upkeep
-	u.settled, u.emptied = r.from.Segment(), u.emptied[min(len(r.emptied), len(u.emptied)):]
+	u.settled, u.turns, u.emptied = r.from.Segment(), r.turns, u.emptied[min(len(r.emptied), len(u.emptied)):]
 	if !u.idle() {
 		return
 	} else if u.wasteful = r.wasteful; r.arePacked {

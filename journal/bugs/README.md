@@ -624,6 +624,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [On starved cores, watchers made their gateway unavailable](watchers-starve-the-gateway.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
+- [Withdrawals that were read from the journal changed afterwards, and the log ended](withdrawals-alias-the-journal.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
 - [The scrub could take long to find an archived file that answers](witness-stays-among-bad-files.md)
 - [One caller could take all of a gateway's time for changes and searches](work-without-shares-by-caller.md)

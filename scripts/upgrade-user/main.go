@@ -182,6 +182,14 @@ func (u *user) outage() {
 	fmt.Printf("The outage lasted %v.\n", longest.Round(10*time.Millisecond))
 }
 
+// unordered marks bytes as a relay does, since they are sent again in any order. The oldest releases lack that method.
+func unordered(s *client.Submission) *client.Submission {
+	if relayed, has := any(s).(interface{ ForOthers() *client.Submission }); has {
+		return relayed.ForOthers()
+	}
+	return s
+}
+
 // settle sends every submission again. One without an outcome has expired, and provably never ran.
 func (u *user) settle(sent map[client.ID]*client.Submission) map[client.ID]outcome {
 	outcomes := map[client.ID]outcome{}
@@ -207,7 +215,7 @@ func (u *user) verify() {
 	notes, sent := u.readNotes(), map[client.ID]*client.Submission{}
 	for _, n := range notes {
 		if n.Sent != nil {
-			sent[n.ID] = must(client.ParseSubmission(u.Network(), n.Sent))
+			sent[n.ID] = unordered(must(client.ParseSubmission(u.Network(), n.Sent)))
 		}
 	}
 	fresh := must(client.Build(u.Network(), u.drafts()[3], u.key("alice")))

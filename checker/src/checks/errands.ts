@@ -1,4 +1,4 @@
-// From docs/errands.md, for the wages of examples/payroll.
+// From docs/build/errands.md, for the wages of examples/payroll.
 import { isDeepStrictEqual } from "node:util";
 import type { ErrandEvent } from "../record.js";
 import { groupBy } from "../util.js";

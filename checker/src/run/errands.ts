@@ -1,4 +1,4 @@
-// Wages that examples/payroll pays by errands, on two chains that the model leaves alone. From docs/errands.md.
+// Wages that examples/payroll pays by errands, on two chains that the model leaves alone. From docs/build/errands.md.
 import { type ChildProcess, spawn } from "node:child_process";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";

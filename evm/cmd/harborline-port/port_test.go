@@ -85,9 +85,10 @@ func TestTheContractCoversThePortThroughFaultsAndPaysAllAfterAHalt(t *testing.T)
 	// One withdrawal is in the last statement and unpaid, another comes too late, and so does a deposit.
 	r.kill("relay")
 	r.watch("relay", "relay", 0)
+	had := r.holding(1)
 	r.deposit(r.contract, 1, 5000)
 	want := map[int]uint64{}
-	r.tickUntil("it is minted", func() bool { return r.holding(1) >= 5000 })
+	r.tickUntil("it is minted", func() bool { return r.holding(1) == had+5000 })
 	for i := 1; i < 5; i++ {
 		want[i] = r.tokens(ethereum.AddressOf(user(i))) + r.holding(i)
 	}

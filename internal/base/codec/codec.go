@@ -161,7 +161,11 @@ type Unsigned interface {
 // Uint codes an integer.
 func Uint[T Unsigned](c *Coder, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		x := uint64(*v)
+		for ; x >= 0x80; x >>= 7 {
+			c.buf = append(c.buf, byte(x)|0x80) // which, unlike AppendUvarint, stores only the new length
+		}
+		c.buf = append(c.buf, byte(x))
 		return
 	}
 	if len(c.buf) > 0 && c.buf[0] < 0x80 {
@@ -182,12 +186,14 @@ func (c *Coder) Bool(v *bool) {
 	if *v {
 		x = 1
 	}
+	if !c.decoding {
+		c.buf = append(c.buf, x)
+		return
+	}
 	if Uint(c, &x); x > 1 {
 		c.Fail("flag is %d", x)
 	}
-	if c.decoding {
-		*v = x == 1
-	}
+	*v = x == 1
 }
 
 // Version codes a format's version, and refuses any other.
@@ -215,6 +221,10 @@ func (c *Coder) Fixed(b []byte) {
 }
 
 func (c *Coder) length(n, limit int) int {
+	if !c.decoding && n < 0x80 {
+		c.buf = append(c.buf, byte(n))
+		return n
+	}
 	x := uint64(n)
 	if Uint(c, &x); c.decoding && x > uint64(limit) {
 		c.Fail("length %d is over the limit of %d", x, limit)

@@ -80,6 +80,8 @@ func (b *Batch) Verify() []bool {
 	for i := range b.claims {
 		if c := &b.claims[i]; c.known.expanded != nil {
 			v.AddExpandedWithOptions(c.known.expanded(), c.digest[:], c.signature[:], zip215)
+		} else if key := frequent.see(&c.key); key != nil {
+			v.ForceNoPublicKeyExpansion().AddExpandedWithOptions(key, c.digest[:], c.signature[:], zip215)
 		} else {
 			v.ForceNoPublicKeyExpansion().AddWithOptions(c.key[:], c.digest[:], c.signature[:], zip215)
 		}

@@ -30,7 +30,9 @@ func TestBatchAndSingleChecksAgree(t *testing.T) {
 		users.Add(c.key, digest, c.signature)
 		nodes.AddKnown(sig.Know(c.key), digest, c.signature)
 		want = append(want, c.valid)
-		require.Equal(t, want, users.Verify(), c.name)
+		for range 20 { // by when its keys count as frequent
+			require.Equal(t, want, users.Verify(), c.name)
+		}
 		require.Equal(t, want, nodes.Verify(), c.name)
 	}
 }

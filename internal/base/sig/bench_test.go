@@ -2,6 +2,8 @@ package sig_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"harborline.example/harborline/internal/base/sig"
@@ -26,5 +28,26 @@ func BenchmarkBatch(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/signature")
 			})
 		}
+	}
+}
+
+// BenchmarkSkewedSigners times one signature in groups of 128, where the user of rank r signs in proportion to r^-skew.
+func BenchmarkSkewedSigners(b *testing.B) {
+	const users, group = 400_000, 128
+	for _, skew := range []float64{0, 0.9, 1.05} {
+		b.Run(fmt.Sprint(skew), func(b *testing.B) {
+			random, batches := rand.New(rand.NewPCG(1, 2)), make([]sig.Batch, b.N/group+1)
+			for i := range b.N {
+				rank := int(math.Pow(1+random.Float64()*(math.Pow(users, 1-skew)-1), 1/(1-skew)))
+				key := sig.NewKey(sig.Seed{byte(rank), byte(rank >> 8), byte(rank >> 16)})
+				batches[i/group].Add(key.Public(), sig.Hash{}, key.Sign(sig.Hash{}))
+			}
+			b.ResetTimer()
+			for i := range batches {
+				if !batches[i].AllValid() {
+					b.Fatal("a signature failed")
+				}
+			}
+		})
 	}
 }

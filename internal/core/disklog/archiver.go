@@ -28,6 +28,13 @@ type Owner interface {
 	Suspect([]Stretch)
 }
 
+// Rewriter is an Owner that puts old records at the log's end, so that the segments' numbers do not say which is the oldest.
+type Rewriter interface {
+	// InTurn is given the segments on the disk, of which so many are due. It returns the sealed ones that should go now,
+	// oldest first. If that is urgent, none may wait for another.
+	InTurn(segments []Segment, due int, urgent bool) []Segment
+}
+
 // Archiver is the part of a core that moves a log's sealed segments to the archive, oldest first, and scrubs
 // them there. Nothing waits for it: while the archive fails, the segments stay on the disk.
 type Archiver struct {
@@ -111,6 +118,9 @@ func (a *Archiver) startMoves() {
 	}
 	due := all[:max(len(all)-keep, 0)]
 	a.backlog.Set(float64(len(due) * a.log.opts.SegmentBytes))
+	if owner, rewrites := a.owner.(Rewriter); rewrites && len(all) > 0 {
+		due = owner.InTurn(all, len(due), a.room.tight || a.failed != 0)
+	}
 	next := slices.Index(due, a.failed) + 1
 	for _, segment := range slices.Concat(due[next:], due[:next]) {
 		if len(a.moving) == maxMoves || a.crowding == shutOut || a.cfg.Now().Before(a.restUntil) {

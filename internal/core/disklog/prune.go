@@ -25,18 +25,26 @@ func OpenArchive(cfg node.Config, name string) (*Archived, error) {
 // Close ends its use.
 func (a *Archived) Close() { a.segments.close() }
 
-// Sizes returns the length of each segment that is in the archive alone.
-func (a *Archived) Sizes() (map[Segment]int64, error) {
-	s, sizes := a.segments, map[Segment]int64{}
+// ArchivedSegment is one that is in the archive alone.
+type ArchivedSegment struct {
+	Segment
+	Bytes int64
+	// OfLostEra says that it was written before a recovery that gave up slots, of which it may have records.
+	OfLostEra bool
+}
+
+// List returns them in ascending order.
+func (a *Archived) List() (all []ArchivedSegment, _ error) {
+	s := a.segments
 	for segment := range Segment(s.catalog.last.Load()) {
 		l, err := s.catalog.get(segment + 1)
 		if err != nil && !errors.Is(err, errUnlisted) {
 			return nil, err
 		} else if l.size > 0 && !s.has(segment+1) {
-			sizes[segment+1] = l.size
+			all = append(all, ArchivedSegment{segment + 1, l.size, !s.catalog.eras.kept(l.era)})
 		}
 	}
-	return sizes, nil
+	return all, nil
 }
 
 // Remove deletes a segment's file, and then its entry. If it is cut short in between, another call finishes it.

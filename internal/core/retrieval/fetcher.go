@@ -38,8 +38,9 @@ var restPause = timing.Backoff{Least: 10 * time.Millisecond, Most: 500 * time.Mi
 // that cannot be served does not hold up others. The caller bounds how many wants it has open.
 type Fetcher struct {
 	cfg      node.Config
-	seats    int               // of storage that sources covers
-	sources  map[uint8]sources // by storage group
+	seats    int                 // of storage that sources covers
+	sources  map[uint8]sources   // by storage group
+	packed   map[uint8]wire.Slot // the same: up to where its nodes seem to answer from packs
 	requests map[uint64]*request
 	next     uint64 // numbers the requests
 	turn     int
@@ -90,7 +91,7 @@ type attempt struct {
 	asked      wire.MemberSet
 	given      wire.MemberSet // the nodes whose shards it has had
 	needed     int            // shards for the next try, which is more than the coding needs if bare ones have failed
-	awaited    int            // answers that are relied on
+	awaited    int            // shards, in the answers that are relied on
 	spare      int            // how many more than needed to ask, after a silence
 	shards     []wire.IndexedShard
 	from       []*source // who sent each shard; nil once it is known to be sound
@@ -120,7 +121,7 @@ func NewNearbyFetcher(cfg node.Config, nearby Nearby) *Fetcher {
 func newFetcher(cfg node.Config, part string) *Fetcher {
 	family := metric.Of(cfg.Metrics, part+"_fetch")
 	f := &Fetcher{
-		cfg: cfg, sources: map[uint8]sources{}, requests: map[uint64]*request{},
+		cfg: cfg, sources: map[uint8]sources{}, packed: map[uint8]wire.Slot{}, requests: map[uint64]*request{},
 		next: cfg.Rand().Uint64() >> 32, turn: cfg.Rand().IntN(wire.MaxMembers),
 		flightBytes:  family.Gauge("flight_bytes", "Bytes of the sections being fetched."),
 		waitingWants: family.Gauge("waiting", "Sections that wait for their turn to be fetched."),

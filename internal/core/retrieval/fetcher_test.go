@@ -2,6 +2,7 @@ package retrieval
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,12 +29,13 @@ func randomBytes(seed byte, n int) []byte {
 // rig is a fetcher, and storage nodes that answer from memory.
 type rig struct {
 	*sim.World
-	t       *testing.T
-	fetcher *Fetcher
-	shards  map[sig.Hash][]wire.IndexedShard
-	conduct map[uint8]func(*wire.Shards) *wire.Shards
-	asked   []int // messages, by node
-	open    int
+	t            *testing.T
+	fetcher      *Fetcher
+	shards       map[sig.Hash][]wire.IndexedShard
+	conduct      map[uint8]func(*wire.Shards) *wire.Shards
+	asked        []int // messages, by node
+	open         int
+	slot, packed wire.Slot // of the next wants, and the last that nodes read from packs
 }
 
 func newRig(t *testing.T) *rig {
@@ -62,6 +64,11 @@ func (r *rig) answer(cfg node.Config, to wire.NodeID, m *wire.AskShards) {
 		answer := wire.ShardAnswer{Cause: wire.StorageNotFound}
 		if all := r.shards[name.Batch]; all != nil {
 			answer = wire.ShardAnswer{Shards: []wire.IndexedShard{all[index]}}
+			if name.Slot != 0 && name.Slot <= r.packed {
+				if answer.Cause = wire.StoragePacked; m.Enough {
+					answer.Shards = slices.Clone(all[:coding.Needed])
+				}
+			}
 		}
 		reply.Answers = append(reply.Answers, answer)
 	}
@@ -102,7 +109,7 @@ func (r *rig) want(count, size int) (ref wire.SectionRef, last *Want) {
 	}
 	for range count {
 		r.open++
-		last = r.fetcher.Fetch(Batch{Root: ref.Root, Coding: r.Network.CodingFor(0)}, ref, func(got []byte) {
+		last = r.fetcher.Fetch(Batch{Slot: r.slot, Root: ref.Root, Coding: r.Network.CodingFor(0)}, ref, func(got []byte) {
 			require.Equal(r.t, data, got)
 			r.open--
 		})
@@ -127,6 +134,42 @@ func TestWantsShareMessagesAndLoadIsSpread(t *testing.T) {
 		r.drain()
 	}
 	require.Equal(t, []int{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, r.asked)
+}
+
+// fetchAt returns how many messages each node gets for a section of a slot.
+func (r *rig) fetchAt(slot wire.Slot) []int {
+	r.slot, r.asked = slot, make([]int, coding.Shards)
+	r.want(1, 5000)
+	r.drain()
+	return r.asked
+}
+
+func messages(asked []int) (sum int) {
+	for _, count := range asked {
+		sum += count
+	}
+	return sum
+}
+
+func TestOneNodeServesThePackedSectionsOfNeighbouringSlots(t *testing.T) {
+	r := newRig(t)
+	r.packed = 5000
+	require.Equal(t, 4, messages(r.fetchAt(5000)), "nobody has said yet that it is packed")
+	first := r.fetchAt(10)
+	require.Equal(t, 1, messages(first))
+	require.Equal(t, first, r.fetchAt(11))
+	require.NotEqual(t, first, r.fetchAt(2000))
+	require.Equal(t, 4, messages(r.fetchAt(5001)))
+
+	r.packed = 100 // as if that word had been false
+	require.Equal(t, 4, messages(r.fetchAt(3000)))
+	require.EqualValues(t, 2999, r.fetcher.packed[0])
+
+	for _, conduct := range []func(*wire.Shards) *wire.Shards{silent, forging, catchingUp} {
+		r.conduct[uint8(slices.Index(r.fetchAt(10), 1))] = conduct
+		require.GreaterOrEqual(t, messages(r.fetchAt(10)), 5, "the others step in")
+		require.Equal(t, 1, slices.Max(r.fetchAt(10)))
+	}
 }
 
 func TestBadNodesCostOneWaitAndAreTrustedAgainLater(t *testing.T) {
@@ -177,10 +220,7 @@ func TestSlowAnswersAreUsedAndLeadToFewerRequests(t *testing.T) {
 		r.want(1, 500)
 		r.Run(20 * time.Millisecond)
 	}
-	took, requests := r.drain(), 0
-	for _, asked := range r.asked {
-		requests += asked
-	}
+	took, requests := r.drain(), messages(r.asked)
 	t.Log(took, requests)
 	require.Less(t, took, 4*time.Second)
 	require.Less(t, requests, 100*int(coding.Needed), "as many as with prompt answers")

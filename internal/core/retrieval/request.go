@@ -13,6 +13,9 @@ import (
 // it was waited for, so that a late answer is still used and measured.
 const writeOffAfter, forgetAfter = 2 * maxPatience, 10 * time.Second
 
+// packSlots is the usual length of a pack.
+const packSlots = 1024
+
 // request is an AskShards that has not been answered.
 type request struct {
 	source   *source
@@ -24,6 +27,7 @@ type request struct {
 	timer    node.Timer
 	// relied says that the attempts count on the answer. They never count on a probe, nor on an overdue answer.
 	relied     bool
+	enough     bool // it asks one node for all the shards that each want needs
 	probe      bool
 	overdue    bool
 	writtenOff bool
@@ -39,6 +43,7 @@ type ask struct {
 func (f *Fetcher) ask(wants []*Want) {
 	now := f.cfg.Now()
 	if sources := f.sources[wants[0].coding.Group]; len(sources) > 0 {
+		f.askPacked(sources, wants)
 		f.turn += int(wants[0].coding.Needed)
 		for _, s := range sources.ranked(f.turn, f.nearby) {
 			r := &request{source: s, relied: true}
@@ -68,6 +73,40 @@ func (f *Fetcher) ask(wants []*Want) {
 	}
 }
 
+// askPacked begins the wants whose sections seem to be in packs. Each node that is asked has to read such a section whole, so one is
+// asked for all of it. Neighbouring slots go to the same node while it is idle, since it has their frames in memory.
+func (f *Fetcher) askPacked(all sources, wants []*Want) {
+	var r *request
+	for _, w := range wants {
+		if w.slot == 0 || w.slot > f.packed[w.coding.Group] || w.everyShard || w.rests > 0 || w.attempt.asked.Count() > 0 {
+			continue
+		} else if r == nil {
+			r = &request{source: all.ranked(int((w.slot-1)/packSlots), f.nearby)[0], relied: true, enough: true}
+		}
+		r.add(w)
+	}
+	if r != nil {
+		f.send(r)
+	}
+}
+
+// notePacked goes by one node's word, since a false one costs only a round trip.
+func (f *Fetcher) notePacked(w *Want, cause wire.StorageCause) {
+	if group := w.coding.Group; cause == wire.StoragePacked && f.cfg.Network.Rules().Since6() {
+		f.packed[group] = max(f.packed[group], w.slot)
+	} else if w.slot != 0 {
+		f.packed[group] = min(f.packed[group], w.slot-1)
+	}
+}
+
+// shardsFor is how many of a want's shards the answer should have.
+func (r *request) shardsFor(w *Want) int {
+	if r.enough {
+		return int(w.coding.Needed)
+	}
+	return 1
+}
+
 // add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
 func (r *request) add(w *Want) {
 	a, index := w.attempt, r.source.index
@@ -75,7 +114,7 @@ func (r *request) add(w *Want) {
 		return
 	}
 	if r.relied {
-		a.awaited++
+		a.awaited += r.shardsFor(w)
 	}
 	r.asks = append(r.asks, ask{w, a})
 	r.bytes += w.cost()
@@ -86,7 +125,7 @@ func (f *Fetcher) send(r *request) {
 		return
 	}
 	f.next++
-	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks)), One: true}
+	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks)), One: !r.enough, Enough: r.enough}
 	for i, a := range r.asks {
 		m.One = m.One && a.want.rests == 0 && dispersal.Kept(a.want.coding) > 1 // second shards are the last resort
 		m.Sections[i] = wire.SectionName{Slot: a.want.slot, Batch: a.want.batch, Chain: a.want.ref.Chain}
@@ -172,7 +211,7 @@ func (f *Fetcher) release(r *request) {
 	r.source.owed -= r.bytes
 	for _, a := range r.asks {
 		if r.relied && a.want.attempt == a.attempt {
-			if a.attempt.awaited--; r.overdue {
+			if a.attempt.awaited -= r.shardsFor(a.want); r.overdue {
 				a.attempt.spare = 1 // so that a second silent node does not cost a second wait
 			}
 			f.touch(a.want)
@@ -209,6 +248,8 @@ func (f *Fetcher) Receive(from wire.NodeID, m *wire.Shards) {
 		} else if !f.take(s, r.asks[i], answer.Shards) {
 			f.caughtLying(s)
 			return
+		} else {
+			f.notePacked(r.asks[i].want, answer.Cause)
 		}
 	}
 	if !served {

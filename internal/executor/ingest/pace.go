@@ -10,6 +10,9 @@ import (
 const (
 	// A slot is no backlog until it is backlogAge old.
 	backlogAge = 500 * time.Millisecond
+	// After a pause of the log, up to mostTogether old slots become final at once, with the reports that were made ahead. They are
+	// as new to the peers.
+	mostTogether = 16
 	// In each paceStep the window takes as much of a backlog as the log has made in some multiple of that time. The multiple
 	// starts at leastSpeed, grows while the machine has time to spare, and starts anew once it is crowded.
 	paceStep                    = 100 * time.Millisecond
@@ -57,7 +60,7 @@ func (p *pace) delivered(proven *wire.ProvenSlice, happened time.Time) {
 
 // applies reports whether a slot is part of a backlog that nobody waits for. An observer's readers wait for all of its slots.
 func (p *pace) applies(s *slot, now time.Time) bool {
-	served := s.Slot <= p.reported && p.ordered <= p.heard+p.cfg.Network.Params.ReportMargin()
+	served := s.Slot <= p.reported && s.Slot+mostTogether < p.heard && p.ordered <= p.heard+p.cfg.Network.Params.ReportMargin()
 	return served && now.Sub(s.happened) > backlogAge && !p.cfg.Observes()
 }
 

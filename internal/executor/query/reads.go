@@ -211,7 +211,10 @@ func (s *reads) age(r *read) wire.Slot {
 
 func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadline time.Time) {
 	var queries []query
-	light := !s.replica.Busy()
+	light, due := !s.replica.Busy(), 0
+	for _, c := range s.callers {
+		due += len(c.due)
+	}
 	for _, c := range s.callers {
 		switch {
 		case len(queries) == roundReads || len(c.due) == 0:
@@ -224,7 +227,7 @@ func (s *reads) startRound(k kind, now time.Time, takes func(*read) bool) (deadl
 					return false
 				}
 				if queries == nil {
-					queries = make([]query, 0, min(len(s.open), roundReads))
+					queries = make([]query, 0, min(due, roundReads))
 				}
 				queries = append(queries, s.prepare(c, r))
 				c.running++

@@ -104,6 +104,9 @@ func (c *Chain) hashItems() {
 	}
 	parallel.Ranges(len(c.dirty), piece, func(from, to int) {
 		for i := from; i < to; i++ {
+			if (i-from)%prefetchEntries == 0 && len(c.dirty) >= hashPiece {
+				prefetchContents(c.dirty[i:min(i+prefetchEntries, to)])
+			}
 			c.settled[i] = c.dirty[i].settle()
 		}
 	})

@@ -181,7 +181,9 @@ func (p *path) step(slot wire.Slot, section []byte) {
 }
 
 func (p *path) save() {
+	at := time.Now()
 	p.unsaved.Until, p.next.Head.Chain = p.next.End, p.chain.Snapshot()
+	p.lap("snapshot", at)
 	_, err := p.store.Add(p.unsaved)
 	require.NoError(p.tb, err)
 	p.series, _, err = p.series.Save(&p.next, false)

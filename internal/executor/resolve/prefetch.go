@@ -28,12 +28,57 @@ func (c *Chain) prefetch(final Store, entries []Entry, lanes []idset.Lane) {
 	}
 }
 
-// touch reads each cache line of an item. Like the next two, it returns a sum of what it read, or the compiler would drop the reads.
+// touch reads each cache line of an item. Like the functions below, it returns a sum of what it read, or the compiler would drop the reads.
 func (it *item) touch() (read byte) {
-	const lineBytes = 64
-	bytes := (*[unsafe.Sizeof(*it)]byte)(unsafe.Pointer(it))
+	return touchAll(unsafe.Slice(it, 1))
+}
+
+// touchAll reads each cache line of a list, up to where the processor has begun to fetch ahead by itself.
+func touchAll[T any](list []T) (read byte) {
+	const lineBytes, mostBytes = 64, 1024
+	if len(list) == 0 {
+		return 0
+	}
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(&list[0])), min(len(list)*int(unsafe.Sizeof(list[0])), mostBytes))
 	for i := 0; i < len(bytes); i += lineBytes {
 		read += bytes[i]
+	}
+	return read + bytes[len(bytes)-1]
+}
+
+func touchText(text string) byte {
+	if text == "" {
+		return 0
+	}
+	return text[0] + text[len(text)-1]
+}
+
+// prefetchContents reads what the items' hashes cover, one depth of pointers after another.
+//
+//go:noinline
+func prefetchContents(items []*item) (read byte) { //nolint:unparam // the sum keeps the reads
+	for _, it := range items {
+		read += it.touch()
+	}
+	for _, it := range items {
+		if read += touchAll(it.effect.touches); it.stage != done {
+			read += touchAll(it.room.bytes) + touchAll(it.messages) + touchAll(it.header) + touchAll(it.chains) + touchAll(it.effect.result) +
+				touchAll(it.effect.events) + touchAll(it.forecast) + touchAll(it.passed)
+		}
+	}
+	for _, it := range items {
+		if it.stage == done {
+			continue
+		}
+		for i := range it.effect.touches {
+			read += touchText(it.effect.touches[i].key) + touchAll(it.effect.touches[i].value)
+		}
+		for i := range it.effect.events {
+			read += touchAll(it.effect.events[i].Data)
+		}
+		for i := range it.forecast {
+			read += touchText(it.forecast[i].key)
+		}
 	}
 	return read
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"harborline.example/harborline/app"
@@ -35,8 +34,22 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 func (c *Chain) Snapshot() []byte {
 	const itemBytes = 256 // besides those that the backlog counts
 	return codec.Append(make([]byte, 0, c.backlogBytes+itemBytes*len(c.items)), &snapshot{
-		c.progress, c.growth, c.migration, c.Unconfirmed(), slices.SortedFunc(maps.Values(c.items), byPosition), c.closed, c.gas, c.alarm,
+		c.progress, c.growth, c.migration, c.Unconfirmed(), c.itemsInOrder(), c.closed, c.gas, c.alarm,
 	})
+}
+
+// itemsInOrder sorts by copies of the positions, since thousands of items fit in no cache.
+func (c *Chain) itemsInOrder() []*item {
+	all := make(line, 0, len(c.items))
+	for _, it := range c.items {
+		all = append(all, lineEntry{position: it.position, item: it})
+	}
+	slices.SortFunc(all, func(a, b lineEntry) int { return cmp.Compare(a.position, b.position) })
+	items := make([]*item, len(all))
+	for i := range all {
+		items[i] = all[i].item
+	}
+	return items
 }
 
 // Restore rebuilds the chain as it was after a slot. Its Digest is computed from the content alone, so a snapshot
@@ -127,7 +140,14 @@ func (s *snapshot) codeInherited(c *codec.Coder) {
 	s.growth.Code(c)
 	s.migration.Code(c)
 	codePointers(c, &s.unconfirmed, wire.CodeOwnReport)
-	codePointers(c, &s.items, func(c *codec.Coder, it *item) { it.Code(c) })
+	coded := 0
+	codePointers(c, &s.items, func(c *codec.Coder, it *item) {
+		if !c.Decoding() && coded%prefetchEntries == 0 {
+			prefetchContents(s.items[coded:min(coded+prefetchEntries, len(s.items))])
+		}
+		it.Code(c)
+		coded++
+	})
 }
 
 func codePointers[T any](c *codec.Coder, list *[]*T, code func(*codec.Coder, *T)) {

@@ -50,7 +50,7 @@ func New(
 	s.waiting = metric.Of(cfg.Metrics, "gateway").Gauge("probes", "Callers waiting for roots or the status.").Set
 	s.probe = probe{
 		cfg: cfg, view: v, inFlight: inFlight, heard: map[wire.NodeID]contact{}, usages: map[wire.NodeID]usage{},
-		fitness: map[wire.NodeID]wire.Fitness{},
+		fitness: map[wire.NodeID]wire.Fitness{}, callers: new(ask.Callers[*Status]), later: new(ask.Callers[*Status]),
 	}
 	s.changes = ask.NewTable(ask.Policy[uint64, *change]{
 		Send: s.tryChange, Pause: func(int) time.Duration { return changePause },
@@ -108,8 +108,8 @@ func (s *Service) EndTurn(now time.Time) time.Time {
 	s.changes.EndTurn(now)
 	s.roots.EndTurn(now)
 	s.probe.endTurn(now)
-	s.waiting(float64(s.rootsCallers.Total() + s.probe.callers.Len()))
-	return timing.Earliest(s.changes.Deadline(), s.roots.Deadline(), s.probe.ends)
+	s.waiting(float64(s.rootsCallers.Total() + s.probe.callers.Len() + s.probe.later.Len()))
+	return timing.Earliest(s.changes.Deadline(), s.roots.Deadline(), s.probe.deadline())
 }
 
 // Newest answers with the newest slot. The gateway's network has learnt the registry of that slot.

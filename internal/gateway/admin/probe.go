@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxProbes bounds the callers waiting for the status. Others get it as it stands.
+	// maxProbes bounds the callers waiting for the status. Others get it as it stands, or are refused a fresh one.
 	maxProbes = 1024
 	// Probes begin at least probeEvery apart. A node is answering if it was heard within that time before the last, or since.
 	probeEvery = time.Second
@@ -76,7 +76,9 @@ type probe struct {
 	usages      map[wire.NodeID]usage
 	began, ends time.Time            // of the last probe, and of its present wait; ends is zero once it is over
 	silent      map[wire.NodeID]bool // those that it waits for
-	callers     ask.Callers[*Status]
+	callers     *ask.Callers[*Status]
+	fresh       bool                  // the last probe goes only by the answers to its own questions
+	later       *ask.Callers[*Status] // those who wait for a fresh probe to begin
 }
 
 // contact is when a node was last heard, and how many questions it has been asked since.
@@ -92,17 +94,36 @@ type usage struct {
 }
 
 // Status answers at once if the nodes were probed lately, and otherwise after a probe. That takes under half a second,
-// or 1.5 s if it is the first to find a node silent.
-func (s *Service) Status(done func(*Status)) ask.Cancel {
+// or 1.5 s if it is the first to find a node silent. A fresh status waits for the next probe to begin, so it cannot miss a
+// node that stopped before the call.
+func (s *Service) Status(fresh bool, done func(*Status, *refusal.Error)) ask.Cancel {
 	p := &s.probe
-	if now := s.cfg.Now(); p.ends.IsZero() && now.Sub(p.began) >= probeEvery {
+	if fresh {
+		if p.later.Len() >= maxProbes {
+			done(nil, refusal.New(refusal.Overloaded, "too many callers wait for a fresh status").After(probeEvery))
+			return ask.NothingToCancel
+		}
+		return p.later.Add(done, func() {})
+	}
+	if now := s.cfg.Now(); p.mayBegin(now) {
 		p.begin(now)
 	}
 	if len(p.silent) == 0 || p.callers.Len() >= maxProbes {
-		done(p.status())
+		done(p.status(), nil)
 		return ask.NothingToCancel
 	}
-	return p.callers.Add(func(status *Status, _ *refusal.Error) { done(status) }, func() {})
+	return p.callers.Add(done, func() {})
+}
+
+func (p *probe) mayBegin(now time.Time) bool {
+	return p.ends.IsZero() && now.Sub(p.began) >= probeEvery
+}
+
+func (p *probe) deadline() time.Time {
+	if p.ends.IsZero() && p.later.Len() > 0 {
+		return p.began.Add(probeEvery)
+	}
+	return p.ends
 }
 
 func (p *probe) watched() []wire.NodeID {
@@ -118,7 +139,13 @@ func (p *probe) begin(now time.Time) {
 	}
 	p.began, p.ends = now, now.Add(probeWait)
 	p.silent = map[wire.NodeID]bool{}
+	if p.fresh = p.later.Len() > 0; p.fresh {
+		p.callers, p.later = p.later, p.callers // nobody waits between probes
+	}
 	for _, id := range p.watched() {
+		if p.fresh {
+			p.heard[id] = contact{tries: p.heard[id].tries}
+		}
 		if !p.spares(id, now) {
 			p.ask(id)
 		}
@@ -164,7 +191,12 @@ func (p *probe) askAgain() (asked bool) {
 
 func (p *probe) answering(id wire.NodeID) bool { return p.began.Sub(p.heard[id].at) < probeEvery }
 
-func (p *probe) hear(from wire.NodeID) { p.heard[from] = contact{at: p.cfg.Now()} }
+// hear takes any message for a sign of life. A fresh probe waits for the answer, since a restarted node's last one is void.
+func (p *probe) hear(from wire.NodeID) {
+	if !p.fresh || !p.silent[from] {
+		p.heard[from] = contact{at: p.cfg.Now()}
+	}
+}
 
 // tellContact calls the storage node too, which says nothing unasked while the network is idle.
 func (p *probe) tellContact(from wire.NodeID, m *wire.AskContact) {
@@ -177,7 +209,7 @@ func (p *probe) tellContact(from wire.NodeID, m *wire.AskContact) {
 }
 
 func (p *probe) hearFitness(from wire.NodeID, m *wire.Fitness) {
-	p.fitness[from] = *m
+	p.fitness[from], p.heard[from] = *m, contact{at: p.cfg.Now()}
 	if !p.lacksUsage(from) {
 		delete(p.silent, from)
 	}
@@ -233,6 +265,9 @@ func (p *probe) endTurn(now time.Time) {
 	default:
 		p.ends, p.silent = time.Time{}, nil
 		p.callers.Answer(p.status(), nil)
+	}
+	if p.later.Len() > 0 && p.mayBegin(now) {
+		p.begin(now)
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	// maxTimedBatches is how many unordered batches a lane may have before it seals only full ones, so that an outage
 	// leaves a few large batches to resend and not many small ones.
 	maxTimedBatches = 64
+	// maxWaitingSections does the same for the certified ones, near the sequencers. A block costs by its sections, and with hundreds
+	// of chains a short pause would make the next so large that its view fails too.
+	maxWaitingSections = 1024
 	// maxSpareCoded batches' memory is kept for later ones: about 4 MiB each after a flood.
 	maxSpareCoded = 16
 	// What coding and hashing take for each byte and each section.

@@ -249,9 +249,9 @@ func (s *service) Roots(ctx context.Context, req *pb.RootsRequest) (*pb.RootsRes
 	return reply, nil
 }
 
-func (s *service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *service) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
 	status, err := await(ctx, s, func(done func(*gateway.Status, *refusal.Error)) gateway.Cancel {
-		return s.core.Status(func(status *gateway.Status) { done(status, nil) })
+		return s.core.Status(request.GetFresh(), done)
 	})
 	if err != nil {
 		return nil, err

@@ -237,7 +237,7 @@ func (f *fakeCore) Read(req gateway.ReadRequest, done func(*gateway.ReadReply, *
 	return func() {}
 }
 
-func (f *fakeCore) Status(done func(*gateway.Status)) gateway.Cancel {
-	done(&gateway.Status{Ready: true, Slot: f.slot})
+func (f *fakeCore) Status(_ bool, done func(*gateway.Status, *refusal.Error)) gateway.Cancel {
+	done(&gateway.Status{Ready: true, Slot: f.slot}, nil)
 	return func() {}
 }

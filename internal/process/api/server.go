@@ -54,7 +54,7 @@ type core interface {
 	FetchEveryShard(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	FetchMore(string, wire.ChainID, []wire.Place, func(*gateway.MoreReply, *refusal.Error)) gateway.Cancel
 	Roots(string, wire.ChainID, wire.Slot, uint32, func([]*wire.Roots, *refusal.Error)) gateway.Cancel
-	Status(func(*gateway.Status)) gateway.Cancel
+	Status(fresh bool, done func(*gateway.Status, *refusal.Error)) gateway.Cancel
 	Newest(func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Change(string, *wire.SignedChange, func(wire.Slot, *refusal.Error)) gateway.Cancel
 	Span(gateway.SpanRequest, func(*gateway.SpanReply, *refusal.Error)) gateway.Cancel

@@ -18,7 +18,7 @@ import (
 )
 
 // BenchmarkOldSubmissions reads payments whose shards have left the disks: pages of 20 outcomes from anywhere in the chain's history,
-// and then the submissions of such a page.
+// then the submissions of such a page, and then single ones.
 func BenchmarkOldSubmissions(b *testing.B) {
 	const rate, count, pages = 5000, 60_000, 100
 	n := startArchiving(b, archive.Settings{Folder: b.TempDir(), Keep: "0", Segment: "1MiB", AcceptSharedLoss: true},
@@ -61,5 +61,11 @@ func BenchmarkOldSubmissions(b *testing.B) {
 			_, err := n.c.Fetch(b.Context(), o.ID, o.Place, chain)
 			return err != nil
 		})
+	}))
+	time.Sleep(5 * time.Second) // until no node has a frame in memory
+	report("single", paced(20, pages, func(int) bool {
+		o := paid[rand.IntN(count)]
+		_, err := n.c.Fetch(b.Context(), o.ID, o.Place, chain)
+		return err == nil
 	}))
 }

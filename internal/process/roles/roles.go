@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/apps"
 	"harborline.example/harborline/internal/base/kv"
@@ -85,7 +86,8 @@ func RunIfChildOf(roles daemon.Roles) {
 	if len(os.Args) < 2 || os.Args[1] != "node" {
 		return
 	}
-	cmd := daemon.Command(roles)
-	cmd.SetArgs(os.Args[2:])
-	os.Exit(daemon.ExitStatus(cmd.Execute()))
+	root := &cobra.Command{Use: filepath.Base(os.Args[0])}
+	root.AddCommand(daemon.Command(roles))
+	root.SetArgs(os.Args[1:])
+	os.Exit(daemon.ExitStatus(root.Execute()))
 }

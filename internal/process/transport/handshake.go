@@ -101,6 +101,7 @@ func (t *Transport) dial(ctx context.Context, id linkID, extra bool) (*conn, err
 	if err != nil {
 		return nil, err
 	}
+	watchHandshake(c.Conn)
 	config := t.tlsConfig(func(seat wire.NodeID, as listing) error {
 		if t.peerOf(seat) != id.peer {
 			return errOtherNode

@@ -37,7 +37,7 @@ type testPath struct {
 	now      time.Time
 }
 
-func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
+func newTestPath(t *testing.T, roundTrip time.Duration, edits ...func(*wire.Genesis)) *testPath {
 	p := &testPath{t: t, state: socketState{roundTrip: roundTrip, window: 20_000, room: 20_000}, now: time.Now()}
 	var listeners [2]net.Listener
 	network := sim.NewNetwork(sim.SmallShape, sim.Unique, func(g *wire.Genesis) {
@@ -46,6 +46,9 @@ func newTestPath(t *testing.T, roundTrip time.Duration) *testPath {
 			listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			g.Storage[i].Address = listeners[i].Addr().String()
+		}
+		for _, edit := range edits {
+			edit(g)
 		}
 	})
 	open := func(index int) *testEnd {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"strings"
 	"syscall"
 	"time"
@@ -18,11 +19,27 @@ func tuneDialler(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// watchHandshake has TCP end a dialled connection once the peer's machine stops answering, so that the link dials again. A peer
+// that is only short of CPU still answers, and has the whole handshakeTimeout.
+func watchHandshake(socket net.Conn) {
+	if raw, err := socket.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { setPatience(int(fd), time.Second, 2*connectTimeout) })
+	}
+}
+
+// setPatience says how often a quiet peer is probed, and how long it may leave data or probes unanswered.
+func setPatience(fd int, probeEvery, most time.Duration) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(probeEvery.Seconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, int(probeEvery.Seconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(most.Milliseconds()))
+}
+
 // tune sets a link's options. Only speed depends on them.
 func tune(fd int) {
 	// A peer that has taken nothing for this long has no use for what waits for it.
-	const stalledMillis = 10_000
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, stalledMillis)
+	const stalled = 10 * time.Second
+	const probeEvery = 15 * time.Second // Go's default
+	setPatience(fd, probeEvery, stalled)
 }
 
 func inspect(fd int) (state socketState) {

@@ -2,9 +2,14 @@
 
 package transport
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func tuneDialler(string, string, syscall.RawConn) error { return nil }
+
+func watchHandshake(net.Conn) {}
 
 func tune(int) {}
 

@@ -183,9 +183,10 @@ func TestAPeerThatPausesItsReadingLosesNothing(t *testing.T) {
 	from, to := pair(t)
 	resume := to.stall(t)
 	const count = 160
+	began := time.Now()
 	for i := range count { // the socket is full long before the last
 		from.send(&wire.Push{Section: bytes.Repeat([]byte{byte(i)}, 128<<10)})
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(time.Until(began.Add(time.Duration(i+1) * 20 * time.Millisecond))) // late wakeups must not add up to an outage
 	}
 	resume()
 	for i := range count {

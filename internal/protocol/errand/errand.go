@@ -2,6 +2,17 @@
 //
 // An errand is JSON, and its id is the hash of exactly those bytes. Its home announces them in events. Every leg of its bundle is
 // the call named Call, with those bytes as its arguments. Package app has the rules by which chains judge such a leg.
+//
+// A courier needs to know these:
+//
+//  1. The home announces the bytes in parts, and counts the errand as open. Its id is the SHA-256 of "harborline/errand/1", a zero
+//     byte and those bytes. The home's events also name one fixed account, the board, whose history is its list of errands.
+//  2. Any key may sign a leg. The leg fails as errand_shape unless the header has just the errand's chains, in order, and its deciding
+//     leg and open amounts. It fails as unknown_method in a bundle that was ordered before version 6 of the rules.
+//  3. The home's leg fails as no_errand unless the errand is open and its end has not come. It closes the errand, and sends
+//     {"_errand":"ID"} to each other chain.
+//  4. Every other leg needs that message. No application can send or receive one that begins so.
+//  5. Each leg makes its calls as the party, and its result lists theirs.
 package errand
 
 import (

@@ -93,7 +93,11 @@ func (l Load) Beat(interval time.Duration, params wire.Params) time.Duration {
 	if interval > params.SlotInterval() || params.SteadySlots {
 		return interval
 	}
-	share := (l.sections - lightSections) / (fullSections - lightSections)
 	// Each beat is half of the next longer one, so gateways that hear of a change at different moments stay in step.
-	return time.Duration(float64(interval) * math.Exp2(math.Ceil(math.Log2(min(max(share, leastShare), 1)))))
+	return time.Duration(float64(interval) * math.Exp2(math.Ceil(math.Log2(min(max(l.share(), leastShare), 1)))))
 }
+
+// Light reports whether the traffic would allow a beat under the interval.
+func (l Load) Light() bool { return l.share() <= 0.5 }
+
+func (l Load) share() float64 { return (l.sections - lightSections) / (fullSections - lightSections) }

@@ -116,7 +116,7 @@ func otherCompressors(b *testing.B) []namedCompressor {
 			return s2.EncodeBetter(slices.Grow(buffer, s2.MaxEncodedLen(len(plain))), plain)
 		}},
 	}
-	for _, level := range []zstd.EncoderLevel{zstd.SpeedFastest, zstd.SpeedBetterCompression} {
+	for _, level := range []zstd.EncoderLevel{zstd.SpeedDefault, zstd.SpeedBetterCompression} {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
 		require.NoError(b, err)
 		others = append(others, namedCompressor{"zstd-" + level.String(), encoder.EncodeAll})

@@ -17,7 +17,7 @@ var errFinished = errors.New("the pack is finished")
 // Builder makes a pack from the log, in one pass. It holds the open frames, one row, and a few bytes for each frame and chunk.
 // After any error it is of no more use.
 //
-// It checks the order and the lengths of what it is given, and no digest. Its node must Verify the result before it vouches.
+// It checks the order and the lengths of what it is given, and no digest. Its node must verify the result before it vouches.
 type Builder struct {
 	pack      wire.Pack
 	stripes   *striper
@@ -167,6 +167,9 @@ func (b *Builder) endFrame(chain wire.ChainID) error {
 		return fmt.Errorf("a frame has at most %d bytes, not %d", maxPlainBytes, len(plain))
 	}
 	b.open[chain], b.openBytes = openFrame{}, b.openBytes-len(plain)
+	if len(b.open)*frameBytes <= maxOpenBytes && cap(plain) <= 2*frameBytes { // then the room of all streams is bounded
+		b.open[chain].records = plain[:0]
+	}
 	stored := plain
 	if b.buffer = b.compress(plain, b.buffer[:0]); len(b.buffer) < len(plain) {
 		stored = b.buffer

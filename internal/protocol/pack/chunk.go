@@ -54,20 +54,34 @@ func checkAddress(p *wire.Pack, at Address) error {
 
 func leaf(chunk []byte) sig.Hash { return sig.DigestBytes("harborline/chunk/1", chunk) }
 
+// Checked is a chunk that is known to be true. It has its digest if a check has worked that out, so that nothing hashes it again.
+type Checked struct {
+	Chunk
+	leaf sig.Hash // or zero
+}
+
+func (c *Checked) digest() sig.Hash {
+	if c.leaf == (sig.Hash{}) {
+		return leaf(c.Data)
+	}
+	return c.leaf
+}
+
 // CheckChunk is the one check of reads, audits and repairs, and of a node that takes or adopts a stripe.
-func CheckChunk(p *wire.Pack, at Address, c Chunk) error {
+func CheckChunk(p *wire.Pack, at Address, c Chunk) (Checked, error) {
 	if err := p.Check(); err != nil {
-		return err
+		return Checked{}, err
 	} else if err := checkAddress(p, at); err != nil {
-		return err
+		return Checked{}, err
 	}
 	if len(c.Data) == ChunkLength(p, at.Row) {
-		root, ok := merkle.Climb(leaf(c.Data), at.Row, Rows(p), c.InStripe)
+		checked := Checked{c, leaf(c.Data)}
+		root, ok := merkle.Climb(checked.leaf, at.Row, Rows(p), c.InStripe)
 		if ok && merkle.Verify(p.Root, root, int(at.Stripe), int(p.Coding.Shards), c.InPack) {
-			return nil
+			return checked, nil
 		}
 	}
-	return fmt.Errorf("row %d of stripe %d: %w", at.Row, at.Stripe, ErrFalseChunk)
+	return Checked{}, fmt.Errorf("row %d of stripe %d: %w", at.Row, at.Stripe, ErrFalseChunk)
 }
 
 // Tree is what a holder keeps beside its stripe, so that it can prove a chunk without reading the others.
@@ -77,7 +91,7 @@ type Tree struct {
 }
 
 // Add takes the next true chunk of a stripe.
-func (t *Tree) Add(c Chunk) { t.Leaves, t.InPack = append(t.Leaves, leaf(c.Data)), c.InPack }
+func (t *Tree) Add(c Checked) { t.Leaves, t.InPack = append(t.Leaves, c.digest()), c.InPack }
 
 // Of reports whether it is the tree of one of a pack's stripes.
 func (t *Tree) Of(p *wire.Pack, stripe uint8) bool {
@@ -96,6 +110,11 @@ func (t *Tree) Prover() Prover { return Prover{merkle.New(t.Leaves), t.InPack} }
 // Chunk returns a row's data with its proofs.
 func (p Prover) Chunk(row int, data []byte) Chunk {
 	return Chunk{Data: data, InStripe: p.stripe.Proof(row), InPack: p.inPack}
+}
+
+// Own is Chunk for the very data from which the node has made the tree.
+func (p Prover) Own(row int, data []byte) Checked {
+	return Checked{p.Chunk(row, data), p.stripe[0][row]}
 }
 
 // Code implements codec.Value.

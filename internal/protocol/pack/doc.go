@@ -11,11 +11,11 @@
 // Stripe i is chunk i of every row. Each stripe has a Merkle tree over its chunks, and the pack's root is that of a tree over
 // the stripes' roots. So whoever has a wire.Pack from the log can check any chunk alone, whoever stored it: see CheckChunk.
 //
-// Nobody has to compress alike. One node builds a pack, and others Verify it, which only decompresses. A pack that passes is a
+// Nobody has to compress alike. One node builds a pack, and others verify it, which only decompresses. A pack that passes is a
 // codeword, and has exactly the log's blocks and sections. Honest nodes give receipts only for a pack that more nodes have
 // verified than may lie, so any Needed stripes of a certified pack give every reader the ordered bytes.
 //
-// Nothing here has a clock, socket or goroutine. A Builder or a Reader serves one caller at a time.
+// Nothing here has a clock, socket or goroutine. A Builder or a Verifier serves one caller at a time.
 package pack
 
 import "errors"
@@ -23,8 +23,6 @@ import "errors"
 var (
 	// ErrFalseChunk says that a chunk is not the one that the pack's root commits to. Its holder is at fault.
 	ErrFalseChunk = errors.New("the chunk does not match the pack's root")
-	// ErrTooFewStripes says that too few holders gave a true chunk of some row. A later try may succeed.
-	ErrTooFewStripes = errors.New("too few stripes of the pack could be read")
 	// ErrUnsound says that the root commits to something other than the log's history. The builder is at fault.
 	ErrUnsound = errors.New("the pack is unsound")
 	// ErrNotInPack says that the pack has no such block or section.

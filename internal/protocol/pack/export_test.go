@@ -7,7 +7,9 @@ import (
 
 const FrameBytes, MaxOpenBytes, MaxPlainBytes = frameBytes, maxOpenBytes, maxPlainBytes
 
-var Leaf, Expand = leaf, expand
+var Leaf = leaf
+
+func Expand(f Frame, stored []byte) ([]byte, error) { return expand(f, stored, nil) }
 
 func (b *Builder) SetCompressor(compress func(plain, buffer []byte) []byte) { b.compress = compress }
 

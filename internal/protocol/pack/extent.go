@@ -6,7 +6,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// This file is for a reader that cannot wait in a Source. It finds out which chunks it needs, gets them, and then decodes them.
+// This file is for readers. One finds out which chunks it needs, gets them, and then decodes them.
 
 // Extent is the index or a frame, as a part of the body.
 type Extent struct {
@@ -46,7 +46,7 @@ func (f *Frame) Sections(stored []byte, visit func(*Section)) error {
 }
 
 func visitAll[T any, P record[T]](f Frame, stored []byte, visit func(P)) error {
-	plain, err := expand(f, stored)
+	plain, err := expand(f, stored, nil)
 	if err != nil {
 		return err
 	}

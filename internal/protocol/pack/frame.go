@@ -2,6 +2,7 @@ package pack
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -22,9 +23,9 @@ const (
 // compressor appends the compressed form of plain to a buffer.
 type compressor func(plain, buffer []byte) []byte
 
-// newCompressor leaves out the checksum, since the pack's root covers every byte.
+// newCompressor leaves out the checksum, since the pack's root covers every byte. The default level would keep 2% less, in three times the time.
 func newCompressor() (compressor, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1),
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(2*frameBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 	if err != nil {
 		return nil, err
@@ -37,8 +38,8 @@ var decoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxPlainBytes))
 })
 
-// expand returns the records of a frame that an Index has listed.
-func expand(f Frame, stored []byte) ([]byte, error) {
+// expand returns the records of a frame that an Index has listed. It uses the room of a buffer if that is enough.
+func expand(f Frame, stored, buffer []byte) ([]byte, error) {
 	if f.Stored == f.Plain {
 		return stored, nil
 	}
@@ -46,7 +47,7 @@ func expand(f Frame, stored []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain, err := d.DecodeAll(stored, make([]byte, 0, f.Plain))
+	plain, err := d.DecodeAll(stored, slices.Grow(buffer[:0], int(f.Plain))[:0:f.Plain])
 	if err != nil {
 		return nil, fmt.Errorf("%w: a frame of stream %d: %w", ErrUnsound, f.Chain, err)
 	} else if len(plain) != int(f.Plain) {

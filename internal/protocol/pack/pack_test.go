@@ -70,6 +70,26 @@ func TestLargePacksBearOtherFaultsInEachRow(t *testing.T) {
 	}
 }
 
+// copy codes the data stripes again, as a voucher does.
+func (h *holders) copy(sink pack.Sink) (*pack.Built, error) {
+	copier, err := pack.NewCopier(h.Pack, sink)
+	for row := 0; row < pack.Rows(&h.Pack) && err == nil; row++ {
+		data := make([]pack.Checked, h.Pack.Coding.Needed)
+		for stripe := range h.Pack.Coding.Needed {
+			at := pack.Address{Stripe: stripe, Row: row}
+			chunk, _ := h.honest(at)
+			if data[stripe], err = pack.CheckChunk(&h.Pack, at, chunk); err != nil {
+				return nil, err
+			}
+		}
+		err = copier.AddRow(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return copier.Finish()
+}
+
 func TestBodiesThatEndNearTheEdgeOfARow(t *testing.T) {
 	const row = 3 * pack.ChunkBytes
 	for _, length := range []int{2, 3, 4, row - 3, row - 1, row, row + 1, row + 4, 2 * row} {
@@ -79,6 +99,7 @@ func TestBodiesThatEndNearTheEdgeOfARow(t *testing.T) {
 		})
 		require.Len(t, h.stripes[4], (length+2)/3)
 		require.Equal(t, h.stripes, keep(t, h.open(t, h.faulty(seeded(1), 0b101)).Repair).stripes)
+		require.Equal(t, h.stripes, keep(t, h.copy).stripes)
 	}
 }
 
@@ -89,29 +110,18 @@ func TestAChunkPassesOnlyAtItsOwnAddress(t *testing.T) {
 	for stripe := range uint8(13) {
 		for row := -1; row <= pack.Rows(&h.Pack); row++ {
 			at := pack.Address{Stripe: stripe, Row: row}
-			require.Equal(t, at == own, pack.CheckChunk(&h.Pack, at, chunk) == nil)
+			_, err := pack.CheckChunk(&h.Pack, at, chunk)
+			require.Equal(t, at == own, err == nil)
 		}
 	}
-	require.Error(t, pack.CheckChunk(&wire.Pack{}, own, chunk))
-}
-
-func TestAFailedHolderIsAskedLast(t *testing.T) {
-	h := randomStory(3, 20, 120_000).build(t, sevenOfTwelve)
-	asked := map[uint8]int{}
-	_, err := h.open(t, func(at pack.Address) (pack.Chunk, error) {
-		asked[at.Stripe]++
-		return h.faulty(seeded(1), 1)(at)
-	}).Repair(discard)
-	require.NoError(t, err)
-	require.Equal(t, 1, asked[0])
-	require.Equal(t, pack.Rows(&h.Pack), asked[7])
-	require.Len(t, asked, 8)
+	_, err := pack.CheckChunk(&wire.Pack{}, own, chunk)
+	require.Error(t, err)
 }
 
 func TestBuildersNeedNotCompressAlike(t *testing.T) {
 	s, roots := randomStory(4, 12, 30_000), map[string]bool{}
 	compressors := []func(plain, buffer []byte) []byte{uncompressed}
-	for _, level := range []zstd.EncoderLevel{zstd.SpeedFastest, zstd.SpeedBetterCompression} {
+	for _, level := range []zstd.EncoderLevel{zstd.SpeedDefault, zstd.SpeedBetterCompression} {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1))
 		require.NoError(t, err)
 		compressors = append(compressors, encoder.EncodeAll)

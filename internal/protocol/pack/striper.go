@@ -72,17 +72,37 @@ func (s *striper) endRow() error {
 	for i := range chunks {
 		chunks[i] = s.row[i*length : (i+1)*length : (i+1)*length]
 	}
+	s.row = s.row[:0]
+	return s.addRow(chunks, nil)
+}
+
+// copyRow is write for a whole row, of which no byte is padding. It neither copies nor hashes the data.
+func (s *striper) copyRow(data []Checked) error {
+	chunks := make([][]byte, s.coding.Shards)
+	for i := range chunks {
+		if chunks[i] = s.row[i*ChunkBytes : (i+1)*ChunkBytes]; i < len(data) {
+			chunks[i] = data[i].Data
+		}
+	}
+	s.bytes += rowBytes(s.coding)
+	return s.addRow(chunks, data)
+}
+
+// addRow fills in the parity. The first chunks may be known.
+func (s *striper) addRow(chunks [][]byte, known []Checked) error {
 	if err := s.code.Encode(chunks); err != nil {
 		return err
 	}
-	for i, chunk := range chunks {
-		tree := &s.trees[i]
-		tree.Leaves = append(tree.Leaves, leaf(chunk))
-		if err := s.sink(Address{uint8(i), len(tree.Leaves) - 1}, chunk); err != nil {
+	for i, data := range chunks {
+		tree, chunk := &s.trees[i], Checked{Chunk: Chunk{Data: data}}
+		if i < len(known) {
+			chunk.leaf = known[i].leaf
+		}
+		tree.Leaves = append(tree.Leaves, chunk.digest())
+		if err := s.sink(Address{uint8(i), len(tree.Leaves) - 1}, data); err != nil {
 			return err
 		}
 	}
-	s.row = s.row[:0]
 	return nil
 }
 

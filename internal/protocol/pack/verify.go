@@ -5,40 +5,100 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// Verify is what a node does before it vouches for a pack. It passes only if the stripes are a codeword whose body has the log's
-// blocks and the group's sections, each once and where the index says, and no other record. It fails with ErrUnsound or
-// ErrTooFewStripes.
+// Verifier is what a node runs before it vouches for a pack. Finish passes only if the stripes are a codeword whose body has the log's
+// blocks and the group's sections, each once and where the index says, and no other record. Its methods fail with ErrUnsound, and it
+// is then of no more use.
 //
-// lastBlock is the hash that the node's own log has in the pack's last slot, from which every other block and section follows.
+// It first wants the index and the frames of blocks, and then takes every row once. All must come from chunks that have passed
+// CheckChunk. It holds one frame, the index, and two digests for each chain.
+type Verifier struct {
+	network *wire.Network
+	pack    wire.Pack
+	copier  *Copier
+	index   *Index  // nil until it has come
+	blocks  []Frame // that are still wanted
+	frames  []Frame // that the rows have yet to give
+
+	stored, plain []byte // of the first of those
+
+	last           *wire.BlockHeader
+	codings        map[wire.Coding]bool // that the blocks name
+	givenUp        map[wire.Place]bool
+	ordered, found tally  // by the blocks, and by the chains' streams
+	room           uint64 // the most that the ordered sections' records can take
+}
+
+// NewVerifier takes the hash that the node's own log has in the pack's last slot, from which every other block and section follows.
 // n must have learnt the registry up to there.
-//
-// It reads the body twice, so the source should be a local copy. It holds one frame, the index, and two digests for each chain.
-func (s *Stripes) Verify(n *wire.Network, lastBlock sig.Hash) error {
-	if s.pack.LastBlock != lastBlock {
-		return fmt.Errorf("%w: it is of another log", ErrUnsound)
+func NewVerifier(n *wire.Network, p wire.Pack, lastBlock sig.Hash) (*Verifier, error) {
+	if err := p.Check(); err != nil {
+		return nil, err
+	} else if p.LastBlock != lastBlock {
+		return nil, fmt.Errorf("%w: it is of another log", ErrUnsound)
 	}
-	if _, err := s.Repair(func(Address, []byte) error { return nil }); err != nil {
+	copier, err := NewCopier(p, func(Address, []byte) error { return nil })
+	return &Verifier{
+		network: n, pack: p, copier: copier, codings: map[wire.Coding]bool{}, givenUp: map[wire.Place]bool{}, ordered: tally{}, found: tally{},
+	}, err
+}
+
+// Wanted returns the next part of the body that must come before the rows, if there is one.
+func (v *Verifier) Wanted() (_ Extent, wanted bool) {
+	if v.index == nil {
+		return IndexExtent(&v.pack), true
+	} else if len(v.blocks) > 0 {
+		return v.blocks[0].Extent(), true
+	}
+	return Extent{}, false
+}
+
+// AddWanted takes its bytes.
+func (v *Verifier) AddWanted(stored []byte) (err error) {
+	if v.index != nil {
+		err, v.blocks = v.checkBlocks(v.blocks[0], stored), v.blocks[1:]
+	} else if v.index, err = DecodeIndex(&v.pack, stored); err == nil {
+		v.blocks, v.frames = v.index.streams[Blocks], v.index.frames
+	}
+	switch {
+	case err != nil || len(v.blocks) > 0:
 		return err
+	case v.last == nil || v.last.Slot != v.pack.Last || v.last.Hash() != v.pack.LastBlock:
+		return fmt.Errorf("%w: its blocks do not end with the log's block of slot %d", ErrUnsound, v.pack.Last)
 	}
-	index, err := s.ReadIndex()
-	if err != nil {
+	return v.checkLength()
+}
+
+// AddRow takes the data chunks of the next row, once nothing is Wanted.
+func (v *Verifier) AddRow(data []Checked) error {
+	for _, chunk := range data {
+		for rest := chunk.Data; len(rest) > 0 && len(v.frames) > 0; {
+			f := v.frames[0]
+			taken := min(len(rest), int(f.Stored)-len(v.stored))
+			if v.stored, rest = append(v.stored, rest[:taken]...), rest[taken:]; len(v.stored) < int(f.Stored) {
+				break
+			} else if err := v.checkSections(f); err != nil {
+				return err
+			}
+			v.frames, v.stored = v.frames[1:], v.stored[:0]
+		}
+	}
+	return v.copier.AddRow(data)
+}
+
+// Finish follows the last row.
+func (v *Verifier) Finish() error {
+	if _, err := v.copier.Finish(); err != nil {
 		return err
+	} else if _, wanted := v.Wanted(); wanted || !maps.Equal(v.ordered, v.found) {
+		return fmt.Errorf("%w: its sections are not those that its blocks order", ErrUnsound)
 	}
-	v := verifier{
-		network: n, reader: NewReader(s, index), pack: &s.pack,
-		codings: map[wire.Coding]bool{}, givenUp: map[wire.Place]bool{}, ordered: tally{}, found: tally{},
-	}
-	if err := v.checkBlocks(); err != nil {
-		return err
-	} else if err := v.checkLength(); err != nil {
-		return err
-	}
-	return v.checkSections()
+	return nil
 }
 
 // tally has a running digest of each chain's sections, so that two long lists can be compared without being held.
@@ -49,35 +109,22 @@ func (t tally) add(chain wire.ChainID, ref Ref) {
 	t[chain] = sig.Digest("harborline/pack-tally/1", &before, &ref)
 }
 
-type verifier struct {
-	network        *wire.Network
-	reader         *Reader
-	pack           *wire.Pack
-	last           *wire.BlockHeader
-	codings        map[wire.Coding]bool // that the blocks name
-	givenUp        map[wire.Place]bool
-	ordered, found tally  // by the blocks, and by the chains' streams
-	room           uint64 // the most that the ordered sections' records can take
-}
-
-func (v *verifier) checkBlocks() error {
+func (v *Verifier) checkBlocks(f Frame, stored []byte) error {
+	plain, err := expand(f, stored, nil)
+	if err != nil {
+		return err
+	}
 	var fault error
-	err := v.reader.Blocks(0, func(block *wire.FinalBlock) bool {
-		if err := v.checkBlock(block); err != nil {
-			fault = fmt.Errorf("%w: the block of slot %d: %w", ErrUnsound, block.Block.Header.Slot, err)
+	err = eachRecord(f, plain, func(b *blockRecord) bool {
+		if err := v.checkBlock(&b.FinalBlock); err != nil {
+			fault = fmt.Errorf("%w: the block of slot %d: %w", ErrUnsound, b.Block.Header.Slot, err)
 		}
 		return fault == nil
 	})
-	if err := cmp.Or(err, fault); err != nil {
-		return err
-	}
-	if v.last == nil || v.last.Slot != v.pack.Last || v.last.Hash() != v.pack.LastBlock {
-		return fmt.Errorf("%w: its blocks do not end with the log's block of slot %d", ErrUnsound, v.pack.Last)
-	}
-	return nil
+	return cmp.Or(err, fault)
 }
 
-func (v *verifier) checkBlock(block *wire.FinalBlock) error {
+func (v *Verifier) checkBlock(block *wire.FinalBlock) error {
 	header := &block.Block.Header
 	switch {
 	case v.last == nil && header.Slot != v.pack.First:
@@ -106,9 +153,9 @@ func (v *verifier) checkBlock(block *wire.FinalBlock) error {
 const recordSlack = 320
 
 // checkLength comes before any section is decompressed, since a small pack could otherwise keep a voucher busy for hours.
-func (v *verifier) checkLength() error {
+func (v *Verifier) checkLength() error {
 	var plain uint64
-	for _, f := range v.reader.index.frames {
+	for _, f := range v.index.frames {
 		if f.Chain != Blocks {
 			plain += uint64(f.Plain)
 		}
@@ -119,34 +166,27 @@ func (v *verifier) checkLength() error {
 	return nil
 }
 
-// checkSections goes through the frames in the body's order, which is also each stream's.
-func (v *verifier) checkSections() error {
-	for _, f := range v.reader.index.frames {
-		if f.Chain == Blocks {
-			continue
-		}
-		plain, err := v.reader.records(f)
-		if err != nil {
-			return err
-		}
-		var fault error
-		err = eachRecord(f, plain, func(s *Section) bool {
-			if err := v.checkSection(f.Chain, s); err != nil {
-				fault = fmt.Errorf("%w: a section of chain %d in slot %d: %w", ErrUnsound, f.Chain, s.Place.Slot, err)
-			}
-			return fault == nil
-		})
-		if err := cmp.Or(err, fault); err != nil {
-			return err
-		}
+// checkSections gets the frames in the body's order, which is also each stream's.
+func (v *Verifier) checkSections(f Frame) error {
+	if f.Chain == Blocks {
+		return nil
 	}
-	if !maps.Equal(v.ordered, v.found) {
-		return fmt.Errorf("%w: its sections are not those that its blocks order", ErrUnsound)
+	v.plain = slices.Grow(v.plain, int(f.Plain))
+	plain, err := expand(f, v.stored, v.plain)
+	if err != nil {
+		return err
 	}
-	return nil
+	var fault error
+	err = eachRecord(f, plain, func(s *Section) bool {
+		if err := v.checkSection(f.Chain, s); err != nil {
+			fault = fmt.Errorf("%w: a section of chain %d in slot %d: %w", ErrUnsound, f.Chain, s.Place.Slot, err)
+		}
+		return fault == nil
+	})
+	return cmp.Or(err, fault)
 }
 
-func (v *verifier) checkSection(chain wire.ChainID, s *Section) error {
+func (v *Verifier) checkSection(chain wire.ChainID, s *Section) error {
 	if !v.codings[s.Coding] {
 		return errors.New("no block has its coding")
 	} else if s.Absent() && !v.givenUp[s.Place] {

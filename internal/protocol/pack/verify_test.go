@@ -155,7 +155,11 @@ func TestStripesThatAreNoCodewordAreNotVouchedFor(t *testing.T) {
 		require.NoError(t, s.verify(t, h))
 		h.stripes[stripe][len(h.stripes[stripe])-1]++
 		h.commit()
-		require.ErrorContains(t, s.verify(t, h), "not the coding of one body")
+		if require.ErrorIs(t, s.verify(t, h), pack.ErrUnsound); stripe >= 6 { // the others end in a frame or in the index
+			require.ErrorContains(t, s.verify(t, h), "not the coding of one body")
+		}
+		_, err := h.copy(discard)
+		require.ErrorContains(t, err, "not the coding of one body")
 		require.ErrorIs(t, h.open(t, h.faulty(seeded(1), 0b11111<<(stripe%8))).Verify(s.network, s.lastBlock()), pack.ErrUnsound)
 	}
 }

@@ -16,7 +16,7 @@ type Debts struct {
 	Through Slot
 	More    bool // it lacks batches of later slots too
 	Batches []LostBatch
-	Striped []Pack // of which it has a stripe, and which may have some of those batches
+	Striped []Pack // of which it has a stripe, sound or not, and which may have some of those batches
 }
 
 // AskBody asks a sequencer for the Body of a block that is not final. Anyone may ask.

@@ -68,6 +68,7 @@ type Chunk struct {
 type FoundChunk struct {
 	Request uint64
 	Chunk
+	Lost bool // the sender has looked, and that chunk of its stripe is missing or wrong
 }
 
 // Code implements codec.Value.
@@ -116,6 +117,7 @@ func (k *Chunk) Code(c *codec.Coder) {
 func (f *FoundChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	f.Chunk.Code(c)
+	c.Bool(&f.Lost)
 }
 
 // Code implements codec.Value.

@@ -38,7 +38,7 @@ type SeatReceipt struct {
 	Receipt
 }
 
-// StorageCause says why a storage node gives no receipt, or no shard.
+// StorageCause says why a storage node gives no receipt, or no shard that it has stored.
 type StorageCause uint8
 
 // The causes. Zero is none.
@@ -49,10 +49,14 @@ const (
 	StorageOutOfWindow                         // the batch's last slot has passed, or is too far ahead
 	StorageMalformed                           // the shards do not match the header, or the header the registry
 	StorageNotFound                            // the node never signed for such a section, or it was never ordered
+	StoragePacked                              // it comes with shards, which the node has made from a pack
+	// StorageUnreadable is told only to a search for lost batches: too few chunks are left to read the section from a pack. In place of
+	// shards it lists the stripes that could change that, whose holders have neither given their chunk nor called it lost.
+	StorageUnreadable
 )
 
 func (c StorageCause) String() string {
-	names := [...]string{"none", "busy", "catching up", "disk full", "out of window", "malformed", "not found"}
+	names := [...]string{"none", "busy", "catching up", "disk full", "out of window", "malformed", "not found", "packed", "unreadable"}
 	if int(c) >= len(names) {
 		return "unknown"
 	}
@@ -82,6 +86,8 @@ type AskShards struct {
 	Sections []SectionName
 	// One asks for only one shard of each, in a group whose nodes keep two.
 	One bool
+	// Enough, from version 6 on, asks a node that has to read a section from a pack for as many shards as rebuild it.
+	Enough bool
 }
 
 // Shards answers AskShards, section by section.
@@ -253,6 +259,7 @@ func (a *AskShards) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Request)
 	codec.List(c, &a.Sections, MaxAskedSections)
 	c.Bool(&a.One)
+	c.Mark('e', &a.Enough)
 }
 
 // Code implements codec.Value.

@@ -121,10 +121,11 @@ func (p *pacemaker) beat() time.Duration {
 // Pace is what followers are told.
 func (e *Engine) Pace() (pace wire.Pace) {
 	p, now := &e.pace, e.cfg.Now()
-	if beat := p.beat(); beat != p.cfg.Network.Params.SlotInterval() {
+	beat, lag := p.crowding.lag.tell(p.beat(), p.cfg.Network.Params)
+	if beat != p.cfg.Network.Params.SlotInterval() {
 		pace.BeatMicros = uint32(beat.Microseconds())
 	}
-	pace.LagMicros, pace.Thrifty = uint32(p.crowding.lag.told.Microseconds()), p.thrifty()
+	pace.LagMicros, pace.Thrifty = uint32(lag.Microseconds()), p.thrifty()
 	for member := range uint8(p.committee.Size()) {
 		if p.skips(member, now) {
 			pace.Skipped.Add(member)

@@ -86,7 +86,28 @@ func (e *Engine) fetchMissing(now time.Time) {
 		}
 		e.askViews(0, e.committee.Nodes...)
 		e.askHeads()
+	} else if !stuck {
+		e.resendNotarizing(now)
 	}
+}
+
+// resendNotarizing repeats this key's votes for blocks while no decision comes. If an outage has taken them, the view would
+// otherwise last several timeouts, and those are longest after slow views.
+func (e *Engine) resendNotarizing(now time.Time) {
+	if e.voted < e.view {
+		return
+	}
+	newest := &e.round(e.voted).polls[wire.Notarize]
+	if newest.released.IsZero() || !e.reached(now, latest(newest.released, e.fetch.resentAt).Add(maxResendPause)) {
+		return
+	}
+	e.fetch.resentAt, e.again = now, true
+	for view := e.view; view <= e.voted; view++ {
+		if p := &e.round(view).polls[wire.Notarize]; !p.released.IsZero() {
+			e.sendVote(p)
+		}
+	}
+	e.askViews(0, e.Peer())
 }
 
 // askThoseAhead turns to the peers whose votes show that they have left the current view. They hold a decision, which may never

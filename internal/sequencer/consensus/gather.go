@@ -34,9 +34,11 @@ func (e *Engine) gatherer(b wire.Ballot) (leader wire.NodeID, ok bool) {
 func (e *Engine) sendVote(p *poll) {
 	if leader, ok := e.gatherer(p.own.Ballot); ok && !e.round(p.own.Ballot.View).ungathered {
 		e.cfg.Send(p.own, leader)
-		e.entrusted = append(e.entrusted, p)
+		if !slices.Contains(e.entrusted, p) {
+			e.entrusted = append(e.entrusted, p)
+		}
 	} else {
-		e.cfg.Send(p.own, e.audience()...)
+		e.cfg.Send(p.own, e.Audience()...)
 	}
 }
 
@@ -53,7 +55,7 @@ func (e *Engine) spreadOverdue(now time.Time) {
 		}
 		r.ungathered = true
 		e.metrics.spread.Inc()
-		e.cfg.Send(p.own, e.audience()...)
+		e.cfg.Send(p.own, e.Audience()...)
 		return true
 	})
 }
@@ -69,7 +71,7 @@ func (e *Engine) announce(d *wire.Decision) {
 			m.Heard.Add(v.Endorsement.Index)
 		}
 	}
-	e.cfg.Send(m, e.audience()...)
+	e.cfg.Send(m, e.Audience()...)
 }
 
 // onGathered gives each member one try in a poll, since the check is dear. A liar that names an absent member as heard costs that

@@ -30,7 +30,17 @@ func (l *lag) observe(b *wire.Block, beat time.Duration, loaded bool, params wir
 	}
 	l.last, l.mean = b.Header.Time, l.mean+(late-l.mean)/wishTrains
 	// Each change costs a message to every follower.
-	if step := params.SlotInterval() / 2; l.mean >= l.told+step || l.mean < l.told-step/2 {
+	if step := lagStep(params); l.mean >= l.told+step || l.mean < l.told-step/2 {
 		l.told = max(l.mean.Truncate(step), 0)
 	}
+}
+
+func lagStep(params wire.Params) time.Duration { return params.SlotInterval() / 2 }
+
+// tell returns the beat and the lag that followers are told. Batches that are sealed faster than blocks leave are ordered no
+// sooner, and each costs a message for every chain. So most of the lag goes into their beat. One step does not: trains that
+// could leave sooner then do, and the lag shrinks.
+func (l *lag) tell(beat time.Duration, params wire.Params) (longer, rest time.Duration) {
+	rest = min(l.told, lagStep(params))
+	return beat + l.told - rest, rest
 }

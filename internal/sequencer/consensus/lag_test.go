@@ -36,3 +36,25 @@ func TestALastingLagIsToldAndOnePauseIsNot(t *testing.T) {
 	l.observe(new(wire.Block), beat, false, params)
 	require.Zero(t, l.told, "the load has ended")
 }
+
+func TestGatewaysSealLessOftenWhileTrainsLagAndThatDoesNotKeepThemLagging(t *testing.T) {
+	var l lag
+	params, block := wire.DefaultParams(), wire.Block{Body: wire.Body{Batches: make([]wire.CertifiedBatch, 1)}}
+	beat := params.SlotInterval()
+	// settle returns the gateways' beat when a train takes so long, and waits for their batches.
+	settle := func(takes time.Duration) (sealing time.Duration) {
+		for range 100 {
+			sealing, _ = l.tell(beat, params)
+			block.Header.Time = block.Header.Time.Add(max(takes, sealing))
+			l.observe(&block, beat, true, params)
+		}
+		sealing, rest := l.tell(beat, params)
+		require.Equal(t, beat+l.told, sealing+rest, "followers allow for all of the lag")
+		return sealing
+	}
+	require.Equal(t, beat, settle(beat*7/4))
+	require.Equal(t, beat*3/2, settle(beat*9/4))
+	require.Equal(t, beat*2, settle(beat*11/4))
+	require.Equal(t, beat, settle(beat/2))
+	require.Zero(t, l.told)
+}

@@ -39,8 +39,8 @@ func (e *Engine) noteLag(member uint8, lacks wire.View) bool {
 	return lags
 }
 
-// audience is the members that are sent proposals and votes.
-func (e *Engine) audience() []wire.NodeID {
+// Audience is the members that are sent proposals, votes and their MACs.
+func (e *Engine) Audience() []wire.NodeID {
 	now := e.cfg.Now()
 	lags := func(id wire.NodeID) bool { return now.Before(e.laggards.until[id.Index]) }
 	if !slices.ContainsFunc(e.committee.Nodes, lags) {

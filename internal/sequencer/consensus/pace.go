@@ -58,9 +58,12 @@ func (p *pacemaker) scheduleByPause(r *round, parent *candidate, gap time.Durati
 	// Counting from when the parent was seen makes the pace independent of how far the clocks disagree.
 	r.due, r.pause = latest(parent.seen.Add(p.span(pause)), p.entered, p.urgentSince), pause
 	// Voters do not count on a rush either. Its blocks are empty, so it goes by the load alone, however crowded the machines are.
-	params := p.cfg.Network.Params
-	if beat := p.load.Beat(params.SlotInterval(), params); leads && parent.state.Slot < p.rushedUntil && !busy && !p.wide() && beat < params.SlotInterval() {
-		r.pause = max(beat, gap)
+	// While a chain owes a report, slots keep the interval that its deadlines are made for.
+	if leads && parent.state.Slot < p.rushedUntil && !p.wide() && p.load.Light() {
+		params := p.cfg.Network.Params
+		if r.pause = max(params.SlotInterval(), gap); !busy {
+			r.pause = max(p.load.Beat(params.SlotInterval(), params), gap)
+		}
 		at = p.dateAfter(parent, r.pause, now)
 	}
 	return at, leads && p.reached(now, earliest(p.clock.moment(parent.state.Time).Add(r.pause+p.datesBack(now)), r.due))

@@ -85,7 +85,7 @@ func (e *Engine) propose(view wire.View, r *round, parent *candidate, at wire.Ti
 		e.pace.plan(c, parent, proposal)
 	}
 	e.pace.tellClock(&proposal.Block) // first, since the reading would age behind a large proposal
-	e.cfg.Send(proposal, e.audience()...)
+	e.cfg.Send(proposal, e.Audience()...)
 	c.seen = e.cfg.Now()
 	e.metrics.steps.built.Observe(c.seen.Sub(began).Seconds())
 	if noteProposed(c); entry == nil {

@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // No slice shows a pack. So the sequencers name the slot that ordered the group's newest, and its block names the slot of the one before.
-// That walk takes a block for each pack, and lost slots end it. So a node that is far behind takes what more of its peers say than may lie.
+// That walk takes a block for each pack, and a lost slot's block comes from a later pack. A node that is far behind takes what more of its peers say than may lie.
 
 // recentPacks stay in memory though the host's index has them, and so do as many that were looked up there.
 const recentPacks = 8
@@ -24,6 +25,7 @@ type catalog struct {
 
 	askedAt  wire.Slot // the newest, when the node last asked out of turn
 	walk     *blockAsk // nil unless the node is walking back
+	unread   func()    // reads the walk's block from a pack again, after that has failed
 	walkedAt int       // the tick in which it last came nearer
 
 	told map[uint8][]wire.CatalogEntry // by member: what follows the packs
@@ -156,8 +158,12 @@ func (c *Core) askPacked() {
 	if c.ticks%ticksPerSecond == 1 || c.turns.certifiedAt == c.ticks-1 || c.awaitsWord() {
 		c.cfg.Send(new(wire.AskPacked), c.cfg.Network.Sequencers().Nodes...)
 	}
-	if c.ticks%ticksPerSecond == 1 && c.catalog.walk != nil {
+	if g := &c.catalog; c.ticks%ticksPerSecond == 1 && g.walk != nil {
 		c.askCatalog()
+		if again := g.unread; again != nil {
+			g.unread = nil
+			again()
+		}
 	}
 }
 
@@ -212,8 +218,7 @@ func (c *Core) walkBack(slot wire.Slot, later []walked) {
 	if g.walkedAt = c.ticks; len(later) == 1 {
 		c.askCatalog()
 	}
-	g.walk = c.getBlocks(slot, oneBlock, func(blocks []wire.FinalBlock) {
-		packs := blocks[0].Block.Body.Packs
+	step := func(packs []wire.OrderedPack) {
 		at := slices.IndexFunc(packs, func(o wire.OrderedPack) bool { return o.Pack.Coding.Group == c.group })
 		if at < 0 || packs[at].Prev < g.newest().At { // too many have lied, or it is a second log, at which the node stops
 			g.walk = nil
@@ -228,6 +233,26 @@ func (c *Core) walkBack(slot wire.Slot, later []walked) {
 		if g.walk = nil; o.Pack.First == g.packed()+1 {
 			slices.Reverse(later)
 			c.learn(later)
+		}
+	}
+	g.walk = c.getBlocks(slot, oneBlock, func(blocks []wire.FinalBlock) { step(blocks[0].Block.Body.Packs) })
+	if c.cfg.LostSlots.Has(slot) {
+		if at := slices.IndexFunc(later, func(w walked) bool { return w.Pack.Slots().Has(slot) && !w.Pack.Empty() }); at >= 0 {
+			c.walkInPack(g.walk, new(later[at].Pack), slot, step)
+		}
+	}
+}
+
+// walkInPack ends a walk's wait for the sequencers. The log has ordered the pack, so its blocks are the log's.
+func (c *Core) walkInPack(walk *blockAsk, p *wire.Pack, slot wire.Slot, step func([]wire.OrderedPack)) {
+	c.loadAt(p, pack.Blocks, wire.Place{Slot: slot}, func(blocks *part, _ *shortfall) {
+		switch {
+		case walk.ended():
+		case blocks == nil:
+			c.catalog.unread = func() { c.walkInPack(walk, p, slot, step) }
+		default:
+			walk.done = nil
+			step(blocks.packs[slot])
 		}
 	})
 }

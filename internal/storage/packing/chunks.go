@@ -33,8 +33,11 @@ type chunkAsk struct {
 	at    pack.Address
 	from  uint8
 	timer node.Timer
-	done  func(*pack.Chunk)
+	done  chunkUser
 }
+
+// chunkUser gets a true chunk or nil. lost says that the member has looked, and that the chunk is missing or wrong.
+type chunkUser func(chunk *pack.Checked, lost bool)
 
 func newChunks(cfg node.Config) chunks {
 	return chunks{next: cfg.Rand().Uint64() >> 32, asks: map[uint64]*chunkAsk{}, provers: map[wire.Pack]*pack.Prover{}}
@@ -42,9 +45,8 @@ func newChunks(cfg node.Config) chunks {
 
 func (k *chunks) forget(p *wire.Pack) { delete(k.provers, *p) }
 
-// getChunk asks one member, which may be this node. done runs as a later event, with a true chunk or with nil. slow, unless it is
-// nil, may run once before that.
-func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), done func(*pack.Chunk)) {
+// getChunk asks one member, which may be this node. done runs as a later event. slow, unless it is nil, may run once before that.
+func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), done chunkUser) {
 	if from == c.position {
 		c.readChunk(p, at, done)
 		return
@@ -56,7 +58,7 @@ func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), 
 	a.timer = c.cfg.After(slowChunk+c.cfg.RoundTrip(member), func() {
 		a.timer = c.cfg.After(lostChunk, func() {
 			delete(k.asks, id)
-			done(nil)
+			done(nil, false)
 		})
 		if slow != nil {
 			slow()
@@ -72,49 +74,44 @@ func (c *Core) hearChunk(from uint8, m *wire.FoundChunk) {
 	}
 	delete(c.chunks.asks, m.Request)
 	a.timer.Cancel()
-	chunk := &m.Chunk
+	var chunk *pack.Checked
 	c.cfg.Work(func() {
-		if pack.CheckChunk(a.pack, a.at, *chunk) != nil {
-			chunk = nil
+		if checked, err := pack.CheckChunk(a.pack, a.at, m.Chunk); err == nil {
+			chunk = &checked
 		}
-	}, func() { a.done(chunk) })
+	}, func() { a.done(chunk, m.Lost) })
 }
 
 func (c *Core) serveChunk(to uint8, m *wire.AskChunk) {
 	k, at := &c.chunks, pack.Address{Stripe: m.Stripe, Row: int(m.Row)}
-	answer := func(chunk *pack.Chunk) {
-		found := &wire.FoundChunk{Request: m.Request}
+	answer := func(chunk *pack.Checked, lost bool) {
+		found := &wire.FoundChunk{Request: m.Request, Lost: lost}
 		if k.serving[to]--; chunk != nil {
-			found.Chunk = *chunk
+			found.Chunk = chunk.Chunk
 		}
 		c.cfg.Send(found, c.members().Nodes[to])
 	}
 	if k.serving[to]++; k.serving[to] > maxServing || m.Pack.Check() != nil || at.Stripe >= m.Pack.Coding.Shards || at.Row >= pack.Rows(&m.Pack) {
-		answer(nil)
+		answer(nil, false)
 	} else {
 		c.readChunk(&m.Pack, at, answer)
 	}
 }
 
 // readChunk is getChunk from this node's draft or shelf.
-func (c *Core) readChunk(p *wire.Pack, at pack.Address, done func(*pack.Chunk)) {
+func (c *Core) readChunk(p *wire.Pack, at pack.Address, done chunkUser) {
 	k := &c.chunks
 	d, prover := c.draftOf(p), k.provers[*p]
 	if d == nil && at.Stripe != c.position {
-		c.cfg.After(0, func() { done(nil) })
+		c.cfg.After(0, func() { done(nil, false) })
 		return
 	}
-	var chunks []pack.Chunk
+	var chunks []pack.Checked
 	var err error
 	c.cfg.Work(func() {
 		if d != nil {
-			err = d.read(func(source pack.Source) error {
-				chunk, err := source(at)
-				if chunks = append(chunks, chunk); err != nil {
-					return err
-				}
-				return pack.CheckChunk(p, at, chunk)
-			})
+			chunks = make([]pack.Checked, 1)
+			chunks[0], err = d.chunk(at)
 			return
 		}
 		if prover == nil {
@@ -136,9 +133,9 @@ func (c *Core) readChunk(p *wire.Pack, at pack.Address, done func(*pack.Chunk)) 
 			k.provers[*p] = prover
 		}
 		if err != nil {
-			done(nil)
+			done(nil, d == nil && isDamage(err))
 		} else {
-			done(&chunks[0])
+			done(&chunks[0], false)
 		}
 	})
 }
@@ -154,11 +151,18 @@ type gathering struct {
 	relied  int  // answers that are neither in nor slow
 	open    int  // answers that are not in
 	widened bool // a wanted chunk may not come
-	done    func([]pack.Chunk)
+	done    func([]pack.Checked)
+
+	lost    []uint8    // the stripes whose holders have said so of their chunks
+	unheard []uint8    // those of which neither that nor the chunk has come
+	short   *shortfall // once too few have come
 }
 
+// shortfall says that a row could not be read, and cannot be without the chunks of the unheard stripes.
+type shortfall struct{ unheard []uint8 }
+
 // gather runs done as a later event, with the wanted chunks' data in their order, or with nil.
-func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Chunk)) {
+func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Checked)) *gathering {
 	g := &gathering{pack: p, row: row, wanted: wanted, got: make([][]byte, p.Coding.Shards), done: done}
 	isSuspect := func(member uint8) bool { return c.ticks < c.chunks.suspectUntil[member] || c.isSilent(member) }
 	rank := func(stripe uint8) int {
@@ -173,8 +177,9 @@ func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Ch
 		g.untried = append(g.untried, uint8((int(c.position)+i)%min(int(p.Coding.Shards), c.members().Size())))
 	}
 	slices.SortStableFunc(g.untried, func(a, b uint8) int { return rank(a) - rank(b) })
-	g.widened = slices.ContainsFunc(wanted, isSuspect)
+	g.widened, g.unheard = slices.ContainsFunc(wanted, isSuspect), slices.Clone(g.untried)
 	c.stepGathering(g)
+	return g
 }
 
 func (c *Core) stepGathering(g *gathering) {
@@ -196,17 +201,37 @@ func (c *Core) stepGathering(g *gathering) {
 			}
 			c.stepGathering(g)
 		}
-		c.getChunk(g.pack, pack.Address{Stripe: stripe, Row: g.row}, stripe, func() { heard(false) }, func(chunk *pack.Chunk) {
+		c.getChunk(g.pack, pack.Address{Stripe: stripe, Row: g.row}, stripe, func() { heard(false) }, func(chunk *pack.Checked, lost bool) {
 			if g.open--; chunk != nil && g.done != nil {
 				g.got[stripe], g.have = chunk.Data, g.have+1
+			} else if lost {
+				g.lost = append(g.lost, stripe)
+			}
+			if chunk != nil || lost {
+				g.unheard = slices.DeleteFunc(g.unheard, func(other uint8) bool { return other == stripe })
 			}
 			heard(chunk != nil)
 		})
 	}
-	if done := g.done; len(g.untried) == 0 && g.have+g.open < int(g.pack.Coding.Needed) && (g.widened || g.open == 0) && !g.mayGetWanted() {
-		g.done = nil
+	tooFew := g.have+g.open < int(g.pack.Coding.Needed) && (g.widened || g.open == 0) && !g.mayGetWanted()
+	if done := g.done; len(g.untried) == 0 && (tooFew || c.awaitsOnlySilent(g)) {
+		g.done, g.short = nil, g.shortfall()
 		c.cfg.After(0, func() { done(nil) })
 	}
+}
+
+// awaitsOnlySilent reports whether a damaged row hangs on members that are both slow and silent. They may be gone, and a search for lost
+// batches cannot wait for them at each row.
+func (c *Core) awaitsOnlySilent(g *gathering) bool {
+	return len(g.lost) > 0 && g.relied == 0 && !slices.ContainsFunc(g.unheard, func(member uint8) bool { return !c.isSilent(member) })
+}
+
+func (g *gathering) shortfall() *shortfall {
+	isLost := func(stripe uint8) bool { return slices.Contains(g.lost, stripe) }
+	if g.have+len(g.unheard) < int(g.pack.Coding.Needed) && slices.ContainsFunc(g.wanted, isLost) {
+		return new(shortfall) // no further answer would help
+	}
+	return &shortfall{slices.Clone(g.unheard)}
 }
 
 // mayGetWanted reports whether the open answers could be just those that are still wanted.
@@ -225,9 +250,9 @@ func (c *Core) endGathering(g *gathering) {
 	g.done = nil
 	var err error
 	end := func() {
-		var chunks []pack.Chunk
+		var chunks []pack.Checked
 		for i := 0; i < len(g.wanted) && err == nil; i++ {
-			chunks = append(chunks, pack.Chunk{Data: g.got[g.wanted[i]]})
+			chunks = append(chunks, pack.Checked{Chunk: pack.Chunk{Data: g.got[g.wanted[i]]}})
 		}
 		done(chunks)
 	}

@@ -49,21 +49,12 @@ func (c *Core) copyBlocks(b *build, done func([]wire.FinalBlock)) {
 	o, p := b.copies, &b.copies.pack
 	from, found := c.source(o)
 	read := func(extent pack.Extent, decode func(stored []byte) error, then func()) {
-		fetchExtent(p, extent, func(_ *wire.Pack, row int, stripes []uint8, done func([]pack.Chunk)) {
-			c.rowsOfDraft(o, from, stripes).get(row, done)
-		}, func(chunks [][]byte) {
-			err := errNoChunk
-			c.cfg.Work(func() {
-				if chunks != nil {
-					err = decode(extent.Cut(p, chunks))
-				}
-			}, func() {
-				if c.building == b && err == nil {
-					then()
-				} else if c.building == b { // which startBuild ends
-					b.failed, c.turns.due = true, true
-				}
-			})
+		c.readDraft(o, from, extent, decode, func(err error) {
+			if c.building == b && err == nil {
+				then()
+			} else if c.building == b { // which startBuild ends
+				b.failed, c.turns.due = true, true
+			}
 		})
 	}
 	if b.failed = !found; b.failed {

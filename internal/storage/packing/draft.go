@@ -3,6 +3,7 @@ package packing
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 
@@ -18,6 +19,8 @@ const lingerTicks = 4 * ticksPerSecond
 
 var errNoRoom = errors.New("the disk has no room for a draft")
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // draft is a file with the chunks of some stripes, row by row. Nothing depends on it: it is not synced, and a start deletes it.
 type draft struct {
 	fs    vfs.FS
@@ -26,6 +29,7 @@ type draft struct {
 	width int   // the number of stripes
 	file  vfs.File
 	size  int64
+	sums  []uint32 // of its chunks, in the file's order
 
 	// These are set once it has every chunk.
 	pack    wire.Pack
@@ -88,9 +92,11 @@ func (c *Core) discard(d *draft) {
 
 // The methods of a draft belong in a Work.
 
-// write lets fill call add.
+// write lets fill call add. A draft of no stripes has no file.
 func (d *draft) write(fill func() error) (err error) {
-	if err = d.fs.MkdirAll(d.fs.PathDir(d.path), 0o700); err != nil {
+	if d.width == 0 {
+		return fill()
+	} else if err = d.fs.MkdirAll(d.fs.PathDir(d.path), 0o700); err != nil {
 		return err
 	}
 	if d.file, err = d.fs.OpenReadWrite(d.path, vfs.WriteCategoryUnspecified); err != nil {
@@ -105,7 +111,7 @@ func (d *draft) add(at pack.Address, data []byte) error {
 		return nil
 	}
 	_, err := d.file.WriteAt(data, d.size)
-	d.size += int64(len(data))
+	d.size, d.sums = d.size+int64(len(data)), append(d.sums, crc32.Checksum(data, castagnoli))
 	return err
 }
 
@@ -116,16 +122,18 @@ func (d *draft) finish(built *pack.Built) {
 	}
 }
 
-// read lets use fetch the chunks of a finished draft.
-func (d *draft) read(use func(pack.Source) error) error {
+// chunk reads from a finished draft. The node has worked out the pack's root from the very bytes that it wrote, so only its disk can
+// have changed them, and a checksum takes the place of the root.
+func (d *draft) chunk(at pack.Address) (pack.Checked, error) {
 	file, err := d.fs.Open(d.path)
 	if err != nil {
-		return err
+		return pack.Checked{}, err
 	}
 	defer file.Close()
-	return use(func(at pack.Address) (pack.Chunk, error) {
-		data, column := make([]byte, pack.ChunkLength(&d.pack, at.Row)), int(at.Stripe-d.first)
-		_, err := io.ReadFull(io.NewSectionReader(file, int64(at.Row*d.width)*pack.ChunkBytes+int64(column*len(data)), int64(len(data))), data)
-		return d.provers[column].Chunk(at.Row, data), err
-	})
+	data, column := make([]byte, pack.ChunkLength(&d.pack, at.Row)), int(at.Stripe-d.first)
+	_, err = io.ReadFull(io.NewSectionReader(file, int64(at.Row*d.width)*pack.ChunkBytes+int64(column*len(data)), int64(len(data))), data)
+	if err == nil && crc32.Checksum(data, castagnoli) != d.sums[at.Row*d.width+column] {
+		err = errDamaged
+	}
+	return d.provers[column].Own(at.Row, data), err
 }

@@ -204,15 +204,20 @@ func (c *Core) doubtAll() {
 	}
 }
 
-// startMending goes round the lacking stripes, so that one which cannot be rebuilt holds up no other.
+// startMending goes round the lacking stripes, so that one which cannot be rebuilt holds up no other. Those of broken packs
+// wait for the rest, since they may be thousands.
 func (c *Core) startMending() {
 	h := &c.held
 	if c.shelving || len(h.lacking) == 0 || c.ticks < h.mendAfter {
 		return
 	}
-	later := h.lacking.Without(spans.Of(0, h.mended))
+	wanted := h.lacking.Without(h.broken...)
+	if len(wanted) == 0 {
+		wanted = h.lacking
+	}
+	later := wanted.Without(spans.Of(0, h.mended))
 	if len(later) == 0 {
-		later = h.lacking
+		later = wanted
 	}
 	c.shelving = true
 	c.find(later[0].After+1, func(p *wire.Pack) {

@@ -237,6 +237,9 @@ func (c *Core) isSilent(member uint8) bool {
 	return member != c.position && c.ticks-c.turns.peers[member].heardAt > silentTicks
 }
 
+// readPatience is the ticks that one try at reading an offer's draft may take.
+func (c *Core) readPatience(o *offer) int { return (1 + o.tries) * c.patience / 2 }
+
 // rest follows a job on an offer that has failed.
 func (c *Core) rest(o *offer, job string, err error) {
 	o.tries, o.restUntil = o.tries+1, c.ticks+restTicks

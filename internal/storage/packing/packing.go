@@ -4,20 +4,20 @@
 // The log is cut into ranges of a fixed number of slots. For each, the members take turns (turns.go):
 //
 //  1. One builds a draft of the pack from the blocks and the sections (build.go).
-//  2. More members than may lie each copy the draft, verify it against the log, and vouch for it (vouch.go).
+//  2. More members than may lie each read the draft, verify it against the log, and vouch for it (vouch.go).
 //  3. Every member stores its stripe, reads it back, and gives a receipt (shelve.go).
 //  4. Any member that has enough receipts sends the certificate to the sequencers (offers.go).
 //
 // These hold whatever the clocks say, and whoever builds:
 //
-//   - A voucher is signed only for a draft that has passed pack.Stripes.Verify on this node's own disk, or for an empty pack
+//   - A voucher is signed only for a pack that has passed this node's own pack.Verifier, or for an empty pack
 //     of slots that its operator has given up.
 //   - A receipt is signed only for a pack with its vouchers, whose stripe this start has read back from where it is kept.
 //   - A receipt expires after ReceiptLife. So once KnownThrough is that far past a start, the node knows of every pack that it has
 //     signed for. So it does if no unpacked range had ended by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
 //   - A stripe counts as held only once it has been read, and no longer after any read of it has failed (held.go).
-//   - Every chunk is checked against the pack's root before it is used or served (chunks.go).
+//   - Every chunk from a peer or the shelf is checked against the pack's root before it is used or served (chunks.go).
 //
 // One member of each other zone builds the same pack again, so that no stripe crosses between zones (copy.go).
 //

@@ -2,6 +2,8 @@ package packing_test
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/codec"
@@ -133,6 +136,16 @@ func TestARottenChunkIsMendedOnceItIsRead(t *testing.T) {
 	r.await("the file is mended", func() bool { return bytes.Equal(files[name], sound) })
 }
 
+func TestOneNodeReadsAPackedSectionForAReader(t *testing.T) {
+	r := newRig(t, 12)
+	r.release(4, 1000)
+	r.batches = r.batches[:4]
+	r.readBack()
+	before := sum("packs_read_sections_total", r.nodes...)
+	r.readBack()
+	require.EqualValues(t, 2*len(r.batches), sum("packs_read_sections_total", r.nodes...)-before)
+}
+
 func TestANodeThatIsAskedReadsItsOwnParity(t *testing.T) {
 	r := newRig(t, 5)
 	r.release(1, 1000)
@@ -165,6 +178,77 @@ func TestPacksDoWithoutOneMemberButNotTwo(t *testing.T) {
 	r.await("the absent members have every stripe", func() bool {
 		return sum("packs_unheld_slots", r.nodes...) == 0 && len(stripesOf(r.nodes[0])) >= len(r.packs)
 	})
+}
+
+func TestOnlyABuilderWritesAWholeDraftAndItsCrashCostsOnlyItsTurn(t *testing.T) {
+	const long = 30 * time.Second
+	r := newRig(t, 12, func(n *sim.Node) { n.Archiving.Packing.Patience = long })
+	var crashed *wire.PackOffer
+	var at time.Duration
+	drafters := map[wire.Pack]*sim.Node{}
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if offers, is := m.(*wire.PackOffers); is {
+			for _, o := range offers.Offers {
+				if o.Drafted {
+					drafters[o.Pack] = cmp.Or(drafters[o.Pack], from)
+					require.Same(t, drafters[o.Pack], from)
+				}
+				if crashed == nil && len(o.Vouchers) > r.Network.Storage().Liars && len(r.batches) > 0 && o.Pack.Slots().Has(r.batches[0].slot) {
+					crashed, at = &o, r.Elapsed()
+					r.After(0, func() { r.restart(drafters[o.Pack]) })
+				}
+			}
+		}
+		return m
+	}
+	r.save(1, 100_000)
+	r.awaitPacked()
+	require.NotNil(t, crashed)
+	require.Less(t, r.Elapsed()-at, long/2)
+	r.Run(2 * long)
+	for _, o := range r.packs {
+		require.EqualValues(t, 7, o.Pack.Coding.Needed, "no member has withheld a receipt")
+	}
+}
+
+func TestAMemberThatItsBuilderDoesNotServeGetsItsStripeFromTheOthers(t *testing.T) {
+	r := newRig(t, 12, func(n *sim.Node) { n.Archiving.Packing.Patience = 30 * time.Second })
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if ask, is := m.(*wire.AskChunk); is && from == r.nodes[11] && ask.Stripe == 11 {
+			ask.Row += 1000 // which is refused
+		}
+		return m
+	}
+	r.save(1, 100_000)
+	r.awaitPacked()
+	for _, o := range r.packs {
+		require.Len(t, o.Receipts, 12)
+	}
+}
+
+func TestADraftThatItsDiskHasChangedIsNotServed(t *testing.T) {
+	r := newRig(t, 4)
+	spoiled := map[string]bool{}
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.PackOffers:
+			for _, name := range from.Disk.Files() {
+				if len(m.Offers) > 0 && len(spoiled) < 2 && strings.Contains(name, node.DraftsDir) && !spoiled[fmt.Sprint(from.ID, name)] {
+					spoiled[fmt.Sprint(from.ID, name)] = true
+					file, err := from.Disk.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+					require.NoError(t, err)
+					_, err = file.WriteAt([]byte("rot"), 10)
+					require.NoError(t, errors.Join(err, file.Close()))
+				}
+			}
+		case *wire.FoundChunk:
+			require.False(t, len(m.Data) > 13 && string(m.Data[10:13]) == "rot")
+		}
+		return m
+	}
+	r.release(2, 100_000)
+	require.Len(t, spoiled, 2)
+	r.readBack()
 }
 
 func TestNoReceiptIsGivenForAStripeThatCannotBeReadBack(t *testing.T) {
@@ -483,12 +567,42 @@ func TestPacksPassOverLostSlots(t *testing.T) {
 	r.awaitPacked()
 	r.Run(20 * time.Second)
 	require.True(t, slices.ContainsFunc(r.packs, func(o wire.OrderedPack) bool { return o.Pack.Empty() && o.Pack.Slots().Has(beside.slot) }))
-	require.True(t, hasShards(r.nodes[1], beside))
+	for _, n := range r.nodes {
+		require.True(t, isArchived(n, beside), "or a restore from the archives would end before the later packs")
+	}
 
 	r.nodes[0].Wipe()
+	clear(archiveOf(r.nodes[0]).Files)
 	r.restart(r.nodes[0])
 	r.awaitReady()
-	require.True(t, hasShards(r.nodes[0], beside))
+	r.await("a new disk archives what it has rebuilt", func() bool { return isArchived(r.nodes[0], beside) })
+	r.readBack()
+}
+
+func TestNewIndexesFindTheBlocksOfLostSlotsInThePacks(t *testing.T) {
+	r := newRig(t, 4)
+	r.release(2, 1000)
+	r.await("there are many packs", func() bool { return len(r.packs) > 8 })
+	lost := spans.Of(r.packs[0].Pack.Last, r.packs[len(r.packs)-1].Prev)
+	r.await("the lost slots are packed", func() bool { return r.packed() >= lost.Until })
+	dropped := 0
+	r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if history, is := m.(*wire.History); is && to.ID.Role == wire.RoleStorage && lost.Has(history.Slots[0].Block.Header.Slot) {
+			return nil
+		} else if _, is := m.(*wire.FoundChunk); is && dropped < 8 {
+			dropped++
+			return nil
+		}
+		return m
+	}
+	for _, n := range r.nodes {
+		n.Wipe()
+		n.LostSlots = spans.Set[wire.Slot]{lost}
+	}
+	r.restart(r.nodes...)
+	r.awaitReady()
+	r.save(1, 1000)
+	r.awaitPacked()
 	r.readBack()
 }
 
@@ -578,11 +692,6 @@ func TestPruningDeletesOnlyWhatPacksCover(t *testing.T) {
 	r.Run(3 * time.Second)
 	archiveShards(40)
 	unpacked, unfolded := r.batches[len(r.batches)-35], r.batches[len(r.batches)-4]
-	isArchived := func(n *sim.Node, b *batch) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(archiveOf(n).Files)), func(name string) bool {
-			return strings.HasPrefix(name, "shards/") && bytes.Contains(archiveOf(n).Files[name], b.root[:])
-		})
-	}
 	for i, n := range r.nodes {
 		files := len(archiveOf(n).Files)
 		found, err := r.prune(n, r.batches[0].slot-1, true)

@@ -19,12 +19,17 @@ const (
 // part is a pack's index or one of its frames, decoded. It never changes once it is loaded.
 type part struct {
 	index    *pack.Index
-	places   map[sig.Hash]wire.Place // of the batches in a frame of blocks
+	places   map[sig.Hash]wire.Place          // of the batches in a frame of blocks
+	packs    map[wire.Slot][]wire.OrderedPack // that those have ordered
 	sections map[wire.Place]*pack.Section
 	bytes    int
 
-	waiting []func(*part) // nil once it is loaded
+	waiting []partUser // nil once it is loaded
+	short   *shortfall // of the most hopeless row that has failed
 }
+
+// partUser gets nil for a part that cannot be read, and then a shortfall if that is for want of chunks.
+type partUser func(*part, *shortfall)
 
 type partKey struct {
 	pack   wire.Pack
@@ -40,24 +45,37 @@ type parts struct {
 	queue   []func()
 }
 
-// load gives use a frame, or the index if the frame is nil. It does so at once if that is kept, and with nil if it cannot be read.
-func (c *Core) load(p *wire.Pack, f *pack.Frame, use func(*part)) {
+// loadAt is load for the frame that has a stream's place. The part is empty if the pack has no such stream.
+func (c *Core) loadAt(p *wire.Pack, chain wire.ChainID, place wire.Place, use partUser) {
+	c.load(p, nil, func(index *part, short *shortfall) {
+		if index == nil {
+			use(nil, short)
+		} else if frames := index.index.From(chain, place); len(frames) == 0 {
+			use(new(part), nil)
+		} else {
+			c.load(p, &frames[0], use)
+		}
+	})
+}
+
+// load gives use a frame, or the index if the frame is nil. It does so at once if that is kept.
+func (c *Core) load(p *wire.Pack, f *pack.Frame, use partUser) {
 	all, extent := &c.reads.parts, pack.IndexExtent(p)
 	if f != nil {
 		extent = f.Extent()
 	}
 	key := partKey{*p, extent.Offset}
 	if t := all.byKey[key]; t != nil && t.waiting == nil {
-		use(t)
+		use(t, nil)
 		return
 	} else if t != nil {
 		t.waiting = append(t.waiting, use)
 		return
 	}
-	t := &part{waiting: []func(*part){use}}
+	t := &part{waiting: []partUser{use}}
 	all.byKey[key] = t
 	all.queue = append(all.queue, func() {
-		fetchExtent(p, extent, c.gatherChecking, func(chunks [][]byte) {
+		fetchExtent(p, extent, c.gathererOf(t), func(chunks [][]byte) {
 			err := errNoChunk
 			c.cfg.Work(func() {
 				if chunks != nil {
@@ -78,7 +96,7 @@ func (all *parts) start() {
 }
 
 func (all *parts) end(key partKey, t *part, loaded bool) {
-	waiting := t.waiting
+	waiting, short := t.waiting, t.short
 	if t.waiting = nil; loaded {
 		all.kept, all.bytes = append(all.kept, key), all.bytes+t.bytes+partBytes
 	} else {
@@ -88,7 +106,7 @@ func (all *parts) end(key partKey, t *part, loaded bool) {
 	all.trim(keptPartBytes)
 	all.loading, all.idle = all.loading-1, 0
 	for _, use := range waiting {
-		use(t)
+		use(t, short)
 	}
 	all.start()
 }
@@ -107,16 +125,24 @@ func (all *parts) tick() {
 	}
 }
 
-// gatherChecking is gather, and also reads the node's own chunk of the row. An audit asks every node, and so has all stripes read.
-func (c *Core) gatherChecking(p *wire.Pack, row int, wanted []uint8, done func([]pack.Chunk)) {
-	if c.hasStripe(p) && !slices.Contains(wanted, c.position) && !c.held.unheld.Has(p.First) {
-		c.readChunk(p, pack.Address{Stripe: c.position, Row: row}, func(*pack.Chunk) {})
+// gathererOf is gather for a part, and also reads the node's own chunk of the row. An audit asks every node, and so has all stripes read.
+func (c *Core) gathererOf(t *part) gatherer {
+	return func(p *wire.Pack, row int, wanted []uint8, done func([]pack.Checked)) {
+		if c.hasStripe(p) && !slices.Contains(wanted, c.position) && !c.held.unheld.Has(p.First) {
+			c.readChunk(p, pack.Address{Stripe: c.position, Row: row}, func(*pack.Checked, bool) {})
+		}
+		var g *gathering
+		g = c.gather(p, row, wanted, func(chunks []pack.Checked) {
+			if g.short != nil && (t.short == nil || len(g.short.unheard) < len(t.short.unheard)) {
+				t.short = g.short
+			}
+			done(chunks)
+		})
 	}
-	c.gather(p, row, wanted, done)
 }
 
 // gatherer gets the chunks of some stripes in one row, or else nil.
-type gatherer func(p *wire.Pack, row int, stripes []uint8, done func([]pack.Chunk))
+type gatherer func(p *wire.Pack, row int, stripes []uint8, done func([]pack.Checked))
 
 // fetchExtent runs done as a later event, with the data of the extent's chunks in order, or with nil.
 func fetchExtent(p *wire.Pack, extent pack.Extent, gather gatherer, done func([][]byte)) {
@@ -128,7 +154,7 @@ func fetchExtent(p *wire.Pack, extent pack.Extent, gather gatherer, done func([]
 		for ; first < len(addresses) && addresses[first].Row == row; first++ {
 			stripes = append(stripes, addresses[first].Stripe)
 		}
-		gather(p, row, stripes, func(chunks []pack.Chunk) {
+		gather(p, row, stripes, func(chunks []pack.Checked) {
 			for i := range chunks {
 				into[i] = chunks[i].Data
 			}
@@ -140,4 +166,18 @@ func fetchExtent(p *wire.Pack, extent pack.Extent, gather gatherer, done func([]
 			done(got)
 		})
 	}
+}
+
+// readDraft gets an extent from one member, and decodes it in a Work.
+func (c *Core) readDraft(o *offer, from uint8, extent pack.Extent, decode func(stored []byte) error, done func(error)) {
+	fetchExtent(&o.pack, extent, func(_ *wire.Pack, row int, stripes []uint8, done func([]pack.Checked)) {
+		c.rowsOfDraft(o, from, stripes).get(row, done)
+	}, func(chunks [][]byte) {
+		err := errNoChunk
+		c.cfg.LongWork(func() {
+			if chunks != nil {
+				err = decode(extent.Cut(&o.pack, chunks))
+			}
+		}, func() { done(err) })
+	})
 }

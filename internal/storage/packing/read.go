@@ -74,7 +74,7 @@ func (c *Core) looseOf(slot wire.Slot) []wire.Pack {
 	return slices.DeleteFunc(slices.Clone(r.loose), func(p wire.Pack) bool { return !p.Slots().Has(slot) })
 }
 
-// Striped finds the packs of some slots whose stripes the node has, with or without a certificate, unless it knows them to be damaged.
+// Striped finds the packs of some slots whose stripes the node has, with or without a certificate. A damaged stripe may still serve most rows.
 func (c *Core) Striped(slots spans.Set[wire.Slot], done func([]wire.Pack, error)) {
 	var found []wire.Pack
 	var err error
@@ -82,13 +82,14 @@ func (c *Core) Striped(slots spans.Set[wire.Slot], done func([]wire.Pack, error)
 		for _, p := range found {
 			c.noteLoose(p)
 		}
-		done(slices.DeleteFunc(found, func(p wire.Pack) bool { return c.held.lost.Has(p.First) }), err)
+		done(found, err)
 	})
 }
 
 // request completes the answers to one AskShards.
 type request struct {
-	names   []wire.SectionName
+	ask     *wire.AskShards
+	search  bool
 	answers []wire.ShardAnswer
 	left    []int // the sections yet to be looked for
 	found   map[int]*pack.Section
@@ -96,8 +97,9 @@ type request struct {
 }
 
 // Complete fills in this node's shards for the answers that have none, where a pack has the section. It calls done at once if no pack can.
-func (c *Core) Complete(from wire.NodeID, names []wire.SectionName, answers []wire.ShardAnswer, done func()) {
-	r, q := &c.reads, &request{names: names, answers: answers, found: map[int]*pack.Section{}}
+// Only a search for lost batches is told wire.StorageUnreadable. Others hear that the node is busy, and try again.
+func (c *Core) Complete(from wire.NodeID, ask *wire.AskShards, search bool, answers []wire.ShardAnswer, done func()) {
+	r, names, q := &c.reads, ask.Sections, &request{ask: ask, search: search, answers: answers, found: map[int]*pack.Section{}}
 	for i := range answers {
 		if len(answers[i].Shards) == 0 && (len(c.looseOf(names[i].Slot)) > 0 || c.catalog.has(names[i].Slot)) {
 			q.left = append(q.left, i)
@@ -134,6 +136,21 @@ func (q *request) shed() {
 	}
 }
 
+// fail notes that one of a section's packs could not be read. The section stays busy if any other may yet give it.
+func (q *request) fail(i int, short *shortfall) {
+	a := &q.answers[i]
+	if !q.search || short == nil || a.Cause == wire.StorageBusy {
+		*a = wire.ShardAnswer{Cause: wire.StorageBusy}
+		return
+	}
+	a.Cause = wire.StorageUnreadable
+	for _, stripe := range short.unheard {
+		if !slices.ContainsFunc(a.Shards, func(s wire.IndexedShard) bool { return s.Index == stripe }) {
+			a.Shards = append(a.Shards, wire.IndexedShard{Index: stripe})
+		}
+	}
+}
+
 // lookUp finds one section of a request after another.
 func (c *Core) lookUp(q *request, done func()) {
 	if len(q.left) == 0 || q.bytes >= requestBytes {
@@ -148,21 +165,21 @@ func (c *Core) lookUp(q *request, done func()) {
 			c.lookUp(q, done)
 			return
 		}
-		c.section(&packs[0], q.names[i], func(s *pack.Section, read bool) {
+		c.section(&packs[0], q.ask.Sections[i], func(s *pack.Section, read bool, short *shortfall) {
 			if s != nil && !s.Absent() {
 				q.found[i], q.bytes, packs = s, q.bytes+len(s.Data), packs[:1]
 			} else if !read {
-				q.answers[i].Cause = wire.StorageBusy
+				q.fail(i, short)
 			}
 			try(packs[1:])
 		})
 	}
-	loose := c.looseOf(q.names[i].Slot)
-	if !c.catalog.has(q.names[i].Slot) {
+	loose := c.looseOf(q.ask.Sections[i].Slot)
+	if !c.catalog.has(q.ask.Sections[i].Slot) {
 		try(loose)
 		return
 	}
-	c.find(q.names[i].Slot, func(ordered *wire.Pack) {
+	c.find(q.ask.Sections[i].Slot, func(ordered *wire.Pack) {
 		if ordered == nil {
 			q.answers[i].Cause = wire.StorageBusy
 			try(loose)
@@ -176,43 +193,40 @@ func (c *Core) lookUp(q *request, done func()) {
 func (q *request) code(position uint8) {
 	for i, s := range q.found {
 		if len(s.Data) == 0 {
-			q.answers[i] = wire.ShardAnswer{Shards: s.Invalid}
+			q.answers[i] = wire.ShardAnswer{Cause: wire.StoragePacked, Shards: s.Invalid}
 		} else if position < s.Coding.Shards {
-			stores := dispersal.Seal(&wire.BatchHeader{Coding: s.Coding}, []dispersal.Section{{Chain: q.names[i].Chain, Data: bytes.Clone(s.Data)}})
-			shards, _ := dispersal.AppendOwn(nil, &stores[position], 0, position) // which it has just made
-			q.answers[i] = wire.ShardAnswer{Shards: shards}
+			section := dispersal.Section{Chain: q.ask.Sections[i].Chain, Data: bytes.Clone(s.Data)}
+			stores := dispersal.Seal(&wire.BatchHeader{Coding: s.Coding}, []dispersal.Section{section})
+			var shards []wire.IndexedShard
+			if q.ask.Enough {
+				for index := range s.Coding.Needed {
+					shards = append(shards, wire.IndexedShard{Index: index, Shard: stores[index].Shards[0]})
+				}
+			} else {
+				shards, _ = dispersal.AppendOwn(nil, &stores[position], 0, position) // which it has just made
+			}
+			q.answers[i] = wire.ShardAnswer{Cause: wire.StoragePacked, Shards: shards}
 		}
 	}
 }
 
 // section finds one by the place that the pack's own block gives its batch. So a pack of a lost log gives no other batch's section.
 // done gets nil if the pack has none, or could not be read.
-func (c *Core) section(p *wire.Pack, name wire.SectionName, done func(_ *pack.Section, read bool)) {
-	c.load(p, nil, func(index *part) {
-		frame := func(chain wire.ChainID, place wire.Place, use func(*part)) {
-			if frames := index.index.From(chain, place); len(frames) == 0 {
-				done(nil, true)
-			} else {
-				c.load(p, &frames[0], func(loaded *part) {
-					if loaded == nil {
-						done(nil, false)
-					} else {
-						use(loaded)
-					}
-				})
-			}
+func (c *Core) section(p *wire.Pack, name wire.SectionName, done func(_ *pack.Section, read bool, _ *shortfall)) {
+	c.loadAt(p, pack.Blocks, wire.Place{Slot: name.Slot}, func(blocks *part, short *shortfall) {
+		if blocks == nil {
+			done(nil, false, short)
+		} else if place, ordered := blocks.places[name.Batch]; !ordered || name.Chain == pack.Blocks {
+			done(nil, true, nil)
+		} else {
+			c.loadAt(p, name.Chain, place, func(sections *part, short *shortfall) {
+				if sections == nil {
+					done(nil, false, short)
+				} else {
+					done(sections.sections[place], true, nil)
+				}
+			})
 		}
-		if index == nil {
-			done(nil, false)
-			return
-		}
-		frame(pack.Blocks, wire.Place{Slot: name.Slot}, func(blocks *part) {
-			if place, ordered := blocks.places[name.Batch]; !ordered || name.Chain == pack.Blocks {
-				done(nil, true)
-			} else {
-				frame(name.Chain, place, func(sections *part) { done(sections.sections[place], true) })
-			}
-		})
 	})
 }
 
@@ -223,8 +237,11 @@ func (t *part) decode(p *wire.Pack, f *pack.Frame, stored []byte) (err error) {
 		t.index, err = pack.DecodeIndex(p, stored)
 		t.bytes = 10 * len(stored)
 	case f.Chain == pack.Blocks:
-		t.places = map[sig.Hash]wire.Place{}
+		t.places, t.packs = map[sig.Hash]wire.Place{}, map[wire.Slot][]wire.OrderedPack{}
 		err = f.Blocks(stored, func(b *wire.FinalBlock) {
+			if packs := b.Block.Body.Packs; len(packs) > 0 {
+				t.packs[b.Block.Header.Slot] = packs
+			}
 			for i := range b.Block.Body.Batches {
 				t.places[b.Block.Body.Batches[i].Header.Root()] = wire.Place{Slot: b.Block.Header.Slot, Batch: uint16(i)}
 			}

@@ -1,6 +1,7 @@
 package packing_test
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
@@ -218,6 +219,12 @@ func (r *rig) release(count, bytes int) {
 func hasShards(n *sim.Node, b *batch) bool {
 	return slices.ContainsFunc(n.Disk.Files(), func(name string) bool {
 		return strings.Contains(name, "/shards/") && strings.Contains(string(n.Disk.ReadFile(name)), string(b.root[:]))
+	})
+}
+
+func isArchived(n *sim.Node, b *batch) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(archiveOf(n).Files)), func(name string) bool {
+		return strings.HasPrefix(name, "shards/") && bytes.Contains(archiveOf(n).Files[name], b.root[:])
 	})
 }
 

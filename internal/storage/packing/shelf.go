@@ -10,7 +10,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,9 +33,6 @@ const (
 	folderSlots = 1 << 20
 	// readBackRows are read at a time.
 	readBackRows = 64
-	// All members store their stripes at once, and a sync waits for what the disk has just taken. So a stripe goes out in steps of
-	// writeBytes over writeTime, which is under half of a range at the peak. One under leastPacedBytes takes less time.
-	writeBytes, writeTime, leastPacedBytes = 256 << 10, 3 * time.Second, 32 << 20
 	// archivedMark is a file on the disk, which is there before any stripe goes to the archive.
 	archivedMark = "stripes-are-archived"
 )
@@ -124,7 +120,7 @@ func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 }
 
 // put stores a finished draft of the node's stripe. A file on the disk is replaced there, since it would hide the archive's.
-func (s shelf) put(d *draft, toArchive bool, pause func(time.Duration)) error {
+func (s shelf) put(d *draft, toArchive bool, pace pace) error {
 	stripe, err := s.fs.Open(d.path)
 	if err != nil {
 		return err
@@ -132,7 +128,7 @@ func (s shelf) put(d *draft, toArchive bool, pause func(time.Duration)) error {
 	defer stripe.Close()
 	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
 	name, size := nameOf(&d.pack), headerBytes+d.size+int64(len(whole.tail))
-	content := io.NewSectionReader(paced{whole, max(size, leastPacedBytes), pause}, 0, size)
+	content := io.NewSectionReader(paced{whole, pace}, 0, size)
 	if _, err := s.fs.Stat(s.onDisk(name)); errors.Is(err, fs.ErrNotExist) && toArchive && s.archive != nil {
 		return s.upload(name, content)
 	}
@@ -149,21 +145,6 @@ func (s shelf) put(d *draft, toArchive bool, pause func(time.Duration)) error {
 		}
 		return nil
 	})
-}
-
-// paced takes writeTime to read so many bytes, unless pause is nil.
-type paced struct {
-	io.ReaderAt
-	bytes int64
-	pause func(time.Duration)
-}
-
-// ReadAt pauses once for each writeBytes, since shorter pauses take longer than they should.
-func (p paced) ReadAt(buf []byte, offset int64) (int, error) {
-	if steps := (offset+int64(len(buf)))/writeBytes - offset/writeBytes; p.pause != nil && steps > 0 {
-		p.pause(time.Duration(steps) * (writeTime * writeBytes / time.Duration(p.bytes)))
-	}
-	return p.ReaderAt.ReadAt(buf, offset)
 }
 
 func (s shelf) upload(name string, content *io.SectionReader) error {
@@ -186,7 +167,7 @@ func (s shelf) anyOnDisk() (*wire.Pack, error) {
 		for p, err := range s.packsIn(path.Join(shelfDir, folder), func(spans.Span[wire.Slot]) bool { return true }) {
 			if err != nil {
 				return nil, err
-			} else if s.readBack(&p) == nil {
+			} else if s.readBack(&p, pace{}) == nil {
 				return &p, nil
 			}
 		}
@@ -206,10 +187,10 @@ func (s shelf) move(p *wire.Pack) error {
 	if err != nil {
 		return err
 	}
-	if s.archiveOnly = true; s.readBack(p) != nil {
+	if s.archiveOnly = true; s.readBack(p, pace{}) != nil {
 		if err := s.upload(name, io.NewSectionReader(file, 0, info.Size())); err != nil {
 			return err
-		} else if err := s.readBack(p); err != nil {
+		} else if err := s.readBack(p, pace{}); err != nil {
 			return err
 		}
 	}
@@ -245,12 +226,13 @@ func (s shelf) prover(p *wire.Pack) (*pack.Prover, error) {
 }
 
 // chunks reads and checks some rows.
-func (s shelf) chunks(p *wire.Pack, prover *pack.Prover, first, count int) (chunks []pack.Chunk, _ error) {
+func (s shelf) chunks(p *wire.Pack, prover *pack.Prover, first, count int) (chunks []pack.Checked, _ error) {
 	data, err := s.get(nameOf(p), headerBytes+int64(first)*pack.ChunkBytes, (count-1)*pack.ChunkBytes+pack.ChunkLength(p, first+count-1))
 	for row := first; row < first+count && err == nil; row++ {
 		length := min(pack.ChunkLength(p, row), len(data))
-		chunks, data = append(chunks, prover.Chunk(row, data[:length])), data[length:]
-		err = pack.CheckChunk(p, pack.Address{Stripe: s.stripe, Row: row}, chunks[row-first])
+		var chunk pack.Checked
+		chunk, err = pack.CheckChunk(p, pack.Address{Stripe: s.stripe, Row: row}, prover.Chunk(row, data[:length]))
+		chunks, data = append(chunks, chunk), data[length:]
 	}
 	return chunks, err
 }
@@ -265,7 +247,7 @@ func (s shelf) check(p *wire.Pack, row int) error {
 }
 
 // readBack checks every byte of a file.
-func (s shelf) readBack(p *wire.Pack) error {
+func (s shelf) readBack(p *wire.Pack, pace pace) error {
 	header, err := s.get(nameOf(p), 0, headerBytes)
 	if err != nil {
 		return err
@@ -274,6 +256,7 @@ func (s shelf) readBack(p *wire.Pack) error {
 	}
 	prover, err := s.prover(p)
 	for row := 0; row < pack.Rows(p) && err == nil; row += readBackRows {
+		pace.wait(readBackTime, 0, min(readBackRows, pack.Rows(p)-row)*pack.ChunkBytes)
 		_, err = s.chunks(p, prover, row, min(readBackRows, pack.Rows(p)-row))
 	}
 	return err

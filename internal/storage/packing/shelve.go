@@ -22,9 +22,9 @@ func (c *Core) startShelving() {
 			if o.draft != nil && o.tries == 0 {
 				from = c.position
 			}
-			if found {
+			if found && o.tries%3 != 2 {
 				c.copyStripe(&o.pack, d, c.rowsOfDraft(o, from, []uint8{c.position}), done)
-			} else { // every draft is lost, but enough members may have their stripes
+			} else { // the drafts may be lost or withheld, but enough members may have their stripes
 				c.recode(&o.pack, d, c.rowsOfHolders(&o.pack), done)
 			}
 		}, func(_ bool, err error) {
@@ -48,7 +48,7 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 		done(written, err)
 	}
 	var err error
-	c.cfg.LongWork(func() { err = c.shelf.readBack(p) }, func() {
+	c.cfg.LongWork(func() { err = c.shelf.readBack(p, pace{}) }, func() {
 		if err == nil {
 			end(false, nil)
 			return
@@ -58,17 +58,14 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 				end(false, err)
 				return
 			}
-			d, pause := c.newDraft(c.position, 1), c.cfg.Archiving.Packing.Pause
-			if len(c.turns.ranges) > openRanges/2 || len(c.held.lacking) > 0 { // there is no time to spare
-				pause = nil
-			}
+			d, pace := c.newDraft(c.position, 1), c.paceOf(p)
 			fill(d, func(err error) {
 				c.cfg.LongWork(func() {
 					if err == nil {
-						err = c.shelf.put(d, allowed, pause)
+						err = c.shelf.put(d, allowed, pace)
 					}
 					if err == nil {
-						err = c.shelf.readBack(p)
+						err = c.shelf.readBack(p, pace)
 					}
 				}, func() {
 					if c.discard(d); err == nil {

@@ -16,7 +16,7 @@ var errNoChunk = errors.New("a chunk could not be had in time")
 // rows is a way to get some true chunks of any row of a pack. done gets them in the order of the stripes, or else nil.
 type rows struct {
 	width int
-	get   func(row int, done func([]pack.Chunk))
+	get   func(row int, done func([]pack.Checked))
 }
 
 func dataStripes(p *wire.Pack) (stripes []uint8) {
@@ -28,11 +28,11 @@ func dataStripes(p *wire.Pack) (stripes []uint8) {
 
 // rowsOfDraft gets stripes from one member. A liar may send them slowly, so each try has a limit, which grows.
 func (c *Core) rowsOfDraft(o *offer, from uint8, stripes []uint8) rows {
-	until := c.ticks + (1+o.tries)*c.patience/2
-	return rows{len(stripes), func(row int, done func([]pack.Chunk)) {
-		got, open := make([]pack.Chunk, len(stripes)), len(stripes)
+	until := c.ticks + c.readPatience(o)
+	return rows{len(stripes), func(row int, done func([]pack.Checked)) {
+		got, open := make([]pack.Checked, len(stripes)), len(stripes)
 		for i, stripe := range stripes {
-			c.getChunk(&o.pack, pack.Address{Stripe: stripe, Row: row}, from, nil, func(chunk *pack.Chunk) {
+			c.getChunk(&o.pack, pack.Address{Stripe: stripe, Row: row}, from, nil, func(chunk *pack.Checked, _ bool) {
 				if open--; got == nil {
 					return
 				} else if chunk == nil || c.ticks > until {
@@ -49,12 +49,12 @@ func (c *Core) rowsOfDraft(o *offer, from uint8, stripes []uint8) rows {
 // rowsOfHolders gets the data stripes from those who keep them, or else from the others' parity.
 func (c *Core) rowsOfHolders(p *wire.Pack) rows {
 	stripes := dataStripes(p)
-	return rows{len(stripes), func(row int, done func([]pack.Chunk)) { c.gather(p, row, stripes, done) }}
+	return rows{len(stripes), func(row int, done func([]pack.Checked)) { c.gather(p, row, stripes, done) }}
 }
 
 // transfer hands every row to take, in order and in a Work. done runs once no Work does.
-func (c *Core) transfer(p *wire.Pack, from rows, d *draft, take func(row int, chunks []pack.Chunk) error, done func(error)) {
-	arrived, asked, taken, working := map[int][]pack.Chunk{}, 0, 0, false
+func (c *Core) transfer(p *wire.Pack, from rows, d *draft, take func(row int, chunks []pack.Checked) error, done func(error)) {
+	arrived, asked, taken, working := map[int][]pack.Checked{}, 0, 0, false
 	var failure error
 	if pack.StripeBytes(p)*uint64(d.width) > c.host.Spare() {
 		failure = errNoRoom
@@ -72,14 +72,14 @@ func (c *Core) transfer(p *wire.Pack, from rows, d *draft, take func(row int, ch
 		}
 		for ; asked < pack.Rows(p) && (asked-taken)*from.width < flightChunks; asked++ {
 			row := asked
-			from.get(row, func(chunks []pack.Chunk) {
+			from.get(row, func(chunks []pack.Checked) {
 				if arrived[row] = chunks; chunks == nil {
 					failure = cmp.Or(failure, errNoChunk)
 				}
 				step()
 			})
 		}
-		var ready [][]pack.Chunk
+		var ready [][]pack.Checked
 		for row := taken; !working && arrived[row] != nil; row++ {
 			ready = append(ready, arrived[row])
 			delete(arrived, row)
@@ -107,19 +107,14 @@ func (c *Core) transfer(p *wire.Pack, from rows, d *draft, take func(row int, ch
 // recode fills a draft from the rows of the data stripes. It fails with pack.ErrUnsound unless those give the pack's root.
 func (c *Core) recode(p *wire.Pack, d *draft, from rows, done func(error)) {
 	var copier *pack.Copier
-	c.transfer(p, from, d, func(row int, chunks []pack.Chunk) (err error) {
+	c.transfer(p, from, d, func(row int, chunks []pack.Checked) (err error) {
 		if row == 0 {
 			if copier, err = pack.NewCopier(*p, d.add); err != nil {
 				return err
 			}
 		}
-		for _, chunk := range chunks {
-			if err := copier.Add(chunk.Data); err != nil {
-				return err
-			}
-		}
-		if row < pack.Rows(p)-1 {
-			return nil
+		if err := copier.AddRow(chunks); err != nil || row < pack.Rows(p)-1 {
+			return err
 		}
 		built, err := copier.Finish()
 		if err == nil {
@@ -131,8 +126,9 @@ func (c *Core) recode(p *wire.Pack, d *draft, from rows, done func(error)) {
 
 // copyStripe fills a draft of one stripe from that stripe's own rows.
 func (c *Core) copyStripe(p *wire.Pack, d *draft, from rows, done func(error)) {
-	built := &pack.Built{Pack: *p, Trees: make([]pack.Tree, p.Coding.Shards)}
-	c.transfer(p, from, d, func(row int, chunks []pack.Chunk) error {
+	built, pace := &pack.Built{Pack: *p, Trees: make([]pack.Tree, p.Coding.Shards)}, c.paceOf(p)
+	c.transfer(p, from, d, func(row int, chunks []pack.Checked) error {
+		pace.wait(copyTime, int64(row)*pack.ChunkBytes, len(chunks[0].Data))
 		if built.Trees[d.first].Add(chunks[0]); row == pack.Rows(p)-1 {
 			d.finish(built)
 		}

@@ -138,14 +138,27 @@ func (c *Core) passTime() {
 			continue
 		}
 		for _, o := range r.offers {
-			if o.age++; o.age == c.patience && c.isVouched(o) && pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size() {
+			if c.isLost(o) { // so nobody has withheld a receipt
+				continue
+			} else if o.age++; o.age == c.patience && c.isVouched(o) && pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size() {
 				c.turns.lowerUntil = c.ticks + grudge*c.patience
 			}
 		}
-		if r.waited++; r.waited > c.patience*(1+int(r.turn)) || (c.isAbsent(c.builderOf(r.first, r.turn)) && r.offerOf(r.turn) == nil) {
+		r.waited++
+		switch o := r.offerOf(r.turn); {
+		case r.waited > c.patience*(1+int(r.turn)), o == nil && c.isAbsent(c.builderOf(r.first, r.turn)), o != nil && r.waited > silentTicks && c.isLost(o):
 			r.begin(r.turn + 1)
 		}
 	}
+}
+
+// isLost reports whether nobody has a draft of an offer, as after its builder's restart, and too few have stripes to rebuild it.
+func (c *Core) isLost(o *offer) bool {
+	if _, found := c.source(o); found || o.pack.Empty() {
+		return false
+	}
+	signed := slices.DeleteFunc(slices.Clone(o.receipts), func(r wire.PackReceipt) bool { return r.Until == 0 })
+	return len(signed) < int(o.pack.Coding.Needed)
 }
 
 func (r *open) begin(turn uint32) { r.turn, r.waited, r.built = turn, 0, false }

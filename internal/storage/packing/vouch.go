@@ -24,17 +24,9 @@ func (c *Core) startVouching() {
 			continue
 		}
 		if c.vouching = true; o.draft != nil {
-			c.verify(o, o.draft)
-			return
+			from = c.position
 		}
-		d := c.newDraft(0, int(o.pack.Coding.Shards))
-		c.recode(&o.pack, d, c.rowsOfDraft(o, from, dataStripes(&o.pack)), func(err error) {
-			if err != nil {
-				c.endVouching(o, d, err)
-			} else {
-				c.verify(o, d)
-			}
-		})
+		c.verify(o, from)
 		return
 	}
 }
@@ -46,38 +38,48 @@ func (c *Core) vouch(o *offer) {
 	c.metrics.vouched.Inc()
 }
 
-func (c *Core) verify(o *offer, d *draft) {
-	c.getBlocks(o.pack.Last, oneBlock, func(blocks []wire.FinalBlock) {
-		var err error
-		c.cfg.LongWork(func() {
-			err = d.read(func(source pack.Source) error {
-				stripes, err := pack.NewStripes(o.pack, source)
-				if err != nil {
+// verify reads a member's draft once, and keeps none of it.
+func (c *Core) verify(o *offer, from uint8) {
+	p, data := &o.pack, c.rowsOfDraft(o, from, dataStripes(&o.pack))
+	until := c.ticks + c.readPatience(o)
+	var v *pack.Verifier
+	var step func(error)
+	step = func(err error) {
+		if err != nil {
+			c.endVouching(o, err)
+		} else if extent, wanted := v.Wanted(); wanted && c.ticks > until {
+			c.endVouching(o, errNoChunk)
+		} else if wanted {
+			c.readDraft(o, from, extent, v.AddWanted, step)
+		} else {
+			c.transfer(p, data, new(draft), func(row int, chunks []pack.Checked) error {
+				if err := v.AddRow(chunks); err != nil || row < pack.Rows(p)-1 {
 					return err
 				}
-				return stripes.Verify(c.cfg.Network, blocks[0].Block.Header.Hash())
-			})
-		}, func() {
-			if c.endVouching(o, d, err); err != nil {
-				return
-			}
-			if o.draft == nil {
-				c.serve(o, d)
-			}
-			c.vouch(o)
-		})
+				return v.Finish()
+			}, func(err error) { c.endVouching(o, err) })
+		}
+	}
+	c.getBlocks(p.Last, oneBlock, func(blocks []wire.FinalBlock) {
+		var err error
+		v, err = pack.NewVerifier(c.cfg.Network, *p, blocks[0].Block.Header.Hash())
+		step(err)
 	})
 }
 
 // endVouching takes the turn from the builder of an unsound pack.
-func (c *Core) endVouching(o *offer, d *draft, err error) {
+func (c *Core) endVouching(o *offer, err error) {
 	if c.vouching, c.turns.due, c.turns.news = false, true, true; err == nil {
+		c.vouch(o)
 		return
 	}
-	c.discard(d)
 	c.rest(o, "verify", err)
-	o.unsound = errors.Is(err, pack.ErrUnsound)
-	if r := c.rangeAt(o.pack.First); r != nil && o.unsound && r.turn == o.turn {
+	if o.unsound = errors.Is(err, pack.ErrUnsound); !o.unsound {
+		return
+	} else if o.draft != nil {
+		c.discard(o.draft)
+	}
+	if r := c.rangeAt(o.pack.First); r != nil && r.turn == o.turn {
 		r.begin(o.turn + 1)
 	}
 }

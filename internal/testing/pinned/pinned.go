@@ -21,7 +21,7 @@ import (
 
 const (
 	first    = 4
-	released = 5 // the last version that a release has
+	released = 6 // the last version that a release has
 	newest   = 6
 )
 

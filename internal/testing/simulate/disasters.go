@@ -95,7 +95,7 @@ func (r *run) sufferDisasters() {
 func (d *disaster) ends() bool {
 	unready := d.lacksInTheEnd(new(d.Elapsed()), d.unreadyNode)
 	if unready != "" && hasLostBatches(d.result.Seed) && d.giveUpLostBatches() {
-		return d.await(d.unreadyNode) && d.await(d.unsavedState)
+		return d.await(d.unreadyNode) && d.await(d.unsavedState) && !d.strands()
 	}
 	return d.lacksNothing(unready)
 }

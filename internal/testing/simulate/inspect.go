@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"harborline.example/harborline/app"
@@ -269,7 +270,8 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 		}
 	}
 	// The legs of a mangled submission may have several places, which the benchmark's checker takes for a violation.
-	for i := 0; i < len(s.calls) && !s.mangled; i++ {
+	split := s.mangled || in.splitByLoss(s)
+	for i := 0; i < len(s.calls) && !split; i++ {
 		c := s.calls[i]
 		a := c.Attempt
 		if a.Fate == record.Refused && s.replayed {
@@ -288,6 +290,25 @@ func (in *inspection) row(rec *record.Record, s *submission) record.Submission {
 	}
 	add(record.Lookup, lookup, in.outcomes[s])
 	return row
+}
+
+// splitByLoss reports whether a bundle has aborted in a batch that was given up, and in a later copy on the chains that took that batch
+// as empty. Each call must then have been told each chain's one outcome.
+func (in *inspection) splitByLoss(s *submission) bool {
+	own := in.outcomes[s]
+	lost := func(o gateway.ChainOutcome) bool { return in.log.isGivenUp(o.Outcome.Place) }
+	kept := func(o gateway.ChainOutcome) bool { return !lost(o) }
+	if slices.ContainsFunc(own, committed) || !slices.ContainsFunc(own, lost) || !slices.ContainsFunc(own, kept) {
+		return false
+	}
+	for _, c := range s.calls {
+		for _, told := range c.outcomes {
+			in.holds(check.AtMostOnce.String(), slices.ContainsFunc(own, func(o gateway.ChainOutcome) bool {
+				return o.Attestation.Statement.Chain == told.Attestation.Statement.Chain && reflect.DeepEqual(o.Outcome, told.Outcome)
+			}), "submission %d was told %+v, which its chain no longer says", s.plan.Number, told.Outcome)
+		}
+	}
+	return true
 }
 
 // wordsOf returns the outcomes that a call was told. For a chain that the log spoke for, it takes that chain's own at the

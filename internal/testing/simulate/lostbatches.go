@@ -83,7 +83,9 @@ func (d *disaster) giveUpLostBatches() bool {
 	d.note("the admins give up %+v", *found)
 	d.holds(eraKeeps, d.harmsStorage, "%d batches are lost, though storage has had no disaster", found.Count)
 	for _, c := range found.Chains {
-		if id, _ := d.registry.ChainNamed(c.Chain); c.Run > 0 {
+		if id, _ := d.registry.ChainNamed(c.Chain); d.lostEveryState(id, c) {
+			d.stranded = append(d.stranded, id)
+		} else if c.Run > 0 {
 			d.ranLostBatches = append(d.ranLostBatches, id)
 		}
 	}
@@ -101,15 +103,38 @@ func needsOwner(f *audit.Finding) bool {
 	return slices.ContainsFunc(f.Chains, func(c audit.ChainLoss) bool { return c.Nominee() != "" })
 }
 
-// nameLastState is the owner's step that a give-up asks for, and reports whether it was taken. Only crashes excuse the need for it:
-// those of executors that would have made up the quorum.
-func (d *disaster) nameLastState(c audit.ChainLoss) bool {
-	id, _ := d.registry.ChainNamed(c.Chain)
+// crashesTookQuorum reports whether a quorum would have the effects of the lost batches, but for the executors that crashed.
+func (d *disaster) crashesTookQuorum(id wire.ChainID, c audit.ChainLoss) bool {
 	holders := slices.Concat(c.KeptBy, c.Ahead)
 	forgetful := d.where(func(m *machine) bool {
 		return m.ID.Chain == id && slices.Contains(d.restarted, m) && !slices.Contains(holders, d.registry.Name(m.ID))
 	})
-	if len(holders)+len(forgetful) < d.registry.Executors(id).Quorum {
+	return len(holders)+len(forgetful) >= d.registry.Executors(id).Quorum
+}
+
+// lostEveryState reports whether the admins were told that no executor has those effects. Only crashes excuse that.
+func (d *disaster) lostEveryState(id wire.ChainID, c audit.ChainLoss) bool {
+	return c.TooFew && len(c.KeptBy)+len(c.Ahead) == 0 && d.crashesTookQuorum(id, c)
+}
+
+// strands reports whether a chain has lost every state. It must then stand, and not go on with other results, until its owner
+// allows those. No twin could follow that, so the run ends here.
+func (d *disaster) strands() bool {
+	if len(d.stranded) == 0 {
+		return false
+	}
+	d.saw("disaster/a chain has lost every state")
+	isReady := func(m *machine) bool { return slices.Contains(d.stranded, m.ID.Chain) && m.ready() }
+	d.RunUntil(patience, d.broken)
+	ready := d.where(isReady)
+	d.holds(lostStaysLost, len(ready) == 0, "%v are ready without the effects of lost batches", ready)
+	return true
+}
+
+// nameLastState is the owner's step that a give-up asks for, and reports whether it was taken. Only crashes excuse the need for it.
+func (d *disaster) nameLastState(c audit.ChainLoss) bool {
+	id, _ := d.registry.ChainNamed(c.Chain)
+	if !d.crashesTookQuorum(id, c) {
 		return false
 	}
 	d.saw("disaster/an owner names the last state")

@@ -286,7 +286,7 @@ func (r *run) supervise() {
 
 func (r *run) unreadyNode() string {
 	for _, m := range r.machines {
-		if m.liar == nil && !m.ready() {
+		if m.liar == nil && !m.ready() && !slices.Contains(r.stranded, m.ID.Chain) {
 			return m.String() + " is not ready"
 		}
 	}

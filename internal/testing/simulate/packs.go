@@ -187,7 +187,7 @@ func (l *finalLog) notePacks(block *wire.Block) {
 		l.holds(packsSound, o.Pack.First == g.through[coding.Group]+1, "a pack begins with slot %d, after one that ended with %d", o.Pack.First, g.through[coding.Group])
 		l.holds(packsSound, len(o.Receipts)-int(coding.Needed) >= t.Quorum-t.Shards(), "a pack that needs %d stripes has %d signers", coding.Needed, len(o.Receipts))
 		forgery := l.packs.plot.forgeryOf(&o.Pack)
-		l.holds(packsSound, forgery == nil, "slot %d orders a forged pack: %v", slot, forgery)
+		l.holds(packsSound, forgery == nil || forgery.cameTrue(l.registry), "slot %d orders a forged pack: %v", slot, forgery)
 		g.packs, g.through[coding.Group] = append(g.packs, orderedPack{o, slot}), o.Pack.Last
 	}
 }

@@ -13,10 +13,13 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// In one run of onDiskEvery, each start of an executor draws its memory from stateMemories. Zero is enough for any state.
+// In one run of onDiskEvery, each start of an executor draws its memory from stateMemories.
 const onDiskEvery, onDiskAt = 7, 5
 
-var stateMemories = []int{1, tightLimit / 4, tightLimit / 2, tightLimit, 0}
+// ampleMemory is enough for any state. With the default, files would be read on several goroutines, and meet their faults in any order.
+const ampleMemory = 256 << 20
+
+var stateMemories = []int{1, tightLimit / 4, tightLimit / 2, tightLimit, ampleMemory}
 
 func isPage(path string) bool { return strings.Contains(path, "/pages") }
 

@@ -24,6 +24,14 @@ type forgery struct {
 	lie    string
 	turn   uint32
 	chunks map[pack.Address][]byte
+	// dropped is the batch of the section that it leaves out, if that is its lie.
+	dropped *orderedBatch
+}
+
+// cameTrue reports whether the admins have since given up the batch that it harms, which a pack may then leave out.
+func (f *forgery) cameTrue(n *wire.Network) bool {
+	b := f.dropped
+	return b != nil && n.GivenUp(b.slot, b.coding.Group, b.root) != 0
 }
 
 func (f *forgery) String() string { return f.lie }
@@ -170,6 +178,7 @@ func (p *packing) forge(o *wire.PackOffer) {
 				content.Data[0], told = content.Data[0]+1, true
 			case f.lie == dropsASection:
 				content.Data, told = nil, true
+				f.dropped = &orderedBatch{slot, block.Block.Body.Batches[ref.Place.Batch].Header.Root(), ref.Coding}
 			}
 			if err == nil {
 				err = builder.AddSection(content)
@@ -197,7 +206,7 @@ func (f *forgery) spoilParity() {
 	for stripe := range f.Trees {
 		f.Trees[stripe] = pack.Tree{}
 		for row := range pack.Rows(&f.Pack) {
-			f.Trees[stripe].Add(pack.Chunk{Data: f.chunks[pack.Address{Stripe: uint8(stripe), Row: row}]})
+			f.Trees[stripe].Add(pack.Checked{Chunk: pack.Chunk{Data: f.chunks[pack.Address{Stripe: uint8(stripe), Row: row}]}})
 		}
 		roots[stripe] = merkle.New(f.Trees[stripe].Leaves).Root()
 	}

@@ -138,6 +138,7 @@ type run struct {
 	registryFile []byte                 // that the operators have given to clients
 	lastLoss     wire.Slot              // that made a chain take batches as empty
 	twinsBefore  map[wire.ChainID]*twin // as they were until that slot
+	stranded     []wire.ChainID         // that have lost batches which they ran, and every state with their effects
 }
 
 // Run simulates one seed. log, unless it is nil, takes the faults and the nodes' logs.
@@ -190,6 +191,10 @@ func (r *run) play() {
 	}
 	r.runTo(r.calmAt)
 	r.note("calm")
+	if len(r.stranded) > 0 {
+		r.tally()
+		return
+	}
 	if r.recovers() && (r.packs == nil || r.packs.catchUp()) {
 		r.inspect()
 	}

@@ -102,8 +102,11 @@ func (w *swindler) falseEnding(s *submission) {
 	var u gateway.Update
 	commits, place := w.Chance(0.2), wire.Place{Slot: 1 + wire.Slot(w.Rand.Uint64N(uint64(keys.last.Header.Slot)))}
 	slot := pick(w.run, place.Slot, place.Slot, place.Slot, 1<<62)
+	liarAlone := !commits && s.Header.LegOn(w.forged) >= 0 && w.Chance(0.25)
 	for _, chain := range s.Header.Chains() {
-		if !commits && w.Chance(0.15) { // one chain speaks for another
+		if liarAlone {
+			chain = w.forged
+		} else if !commits && w.Chance(0.15) { // one chain speaks for another
 			chain = pick(w.run, s.Header.Chains()...)
 		}
 		outcome := wire.Outcome{ID: s.id, Place: place, Result: []byte("0")}

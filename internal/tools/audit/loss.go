@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -90,7 +91,7 @@ type search struct {
 	newest  wire.Slot
 	gone    []wire.NodeID
 	silent  map[wire.NodeID]bool
-	striped map[wire.Pack][]wire.NodeID // by the last answers
+	striped pack.Shelves // by the last answers
 	chains  map[wire.ChainID]*ChainLoss
 	open    map[uint8]int // by storage group: the span that its next lost batches extend
 	read    wire.Slot     // the last slot that was taken
@@ -154,7 +155,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		asking.Go(func() { answers[i] = s.Debts(ctx, id, from) })
 	}
 	asking.Wait()
-	lacking, through, s.striped = debtors{}, s.newest, map[wire.Pack][]wire.NodeID{}
+	lacking, through, s.striped = debtors{}, s.newest, pack.Shelves{}
 	for i, id := range nodes {
 		answer, gone := answers[i], slices.Contains(s.gone, id)
 		if answer == nil {
@@ -168,11 +169,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		if answer.More {
 			through = min(through, max(answer.Through, from))
 		}
-		for _, p := range answer.Striped {
-			if !slices.Contains(s.striped[p], id) {
-				s.striped[p] = append(s.striped[p], id)
-			}
-		}
+		s.striped.Add(id, answer.Striped)
 		for _, b := range answer.Batches {
 			lacking[b] = append(lacking[b], id.Index)
 		}

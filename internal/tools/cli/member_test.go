@@ -22,6 +22,7 @@ import (
 	"harborline.example/harborline/internal/process/daemon"
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/bench/proc"
 	"harborline.example/harborline/internal/tools/localnet"
 	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
@@ -215,8 +216,7 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 		require.EqualValues(t, want, answer.Balance)
 	}
 
-	// A client with nothing but the genesis and one live URL reads batches of every epoch. Of the six seats that hold
-	// the first ones, two are needed and two are left: the new machine, and the one with a new key.
+	// A client with nothing but the genesis and one live URL reads batches of every epoch.
 	late := o.dial(genesis, client.Options{URLs: map[int]string{0: c.Network().Gateway(2).URL}})
 	fetch := func(outcome *client.Outcome) {
 		s, err := late.Fetch(t.Context(), outcome.ID, outcome.Place, "left")
@@ -227,8 +227,15 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 		fetch(outcomes[i])
 	}
 	o.run(0, "audit")
-	for _, seat := range []string{"storage:2", "storage:3", "storage:4", "storage:5"} {
+	// Of the six seats that hold the first batch, its shards need two and its pack three. No more are left, and they include
+	// the new machine and the one with a new key. Without a quorum of storage nodes, no further pack is made.
+	for _, seat := range []string{"storage:3", "storage:4", "storage:5"} {
 		o.nodes[seat].Kill()
+	}
+	packed, err := proc.Gauge(t.Context(), o.nodes["storage:1"].AdminURL(), "harborline_packs_slot")
+	require.NoError(t, err)
+	if packed < float64(outcomes[0].Place.Slot) {
+		o.nodes["storage:2"].Kill()
 	}
 	fetch(outcomes[0])
 	t.Logf("%d bundles committed through %d changes", len(outcomes), c.Network().LineupRevision())

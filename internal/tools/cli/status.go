@@ -22,7 +22,7 @@ func statusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(in *Invocation, _ []string) error {
 		n := in.client.Network().Clone()
-		v, err := in.askStatus(in.ctx, n)
+		v, err := diagnose(in.ctx, n, in.client.FreshStatus)
 		if err != nil {
 			return err
 		}
@@ -38,9 +38,12 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-// askStatus asks every gateway, and fails if none answers.
-func (in *Invocation) askStatus(ctx context.Context, n *client.Network) (*health.Report, error) {
-	statuses, errs := in.askGateways(ctx, n)
+// askStatus is a client's Status or FreshStatus.
+type askStatus func(context.Context, ...client.SendOption) (*client.Status, error)
+
+// diagnose asks every gateway, and fails if none answers.
+func diagnose(ctx context.Context, n *client.Network, ask askStatus) (*health.Report, error) {
+	statuses, errs := askGateways(ctx, n, ask)
 	if v := health.Diagnose(n, statuses); v != nil {
 		return v, nil
 	}
@@ -48,11 +51,11 @@ func (in *Invocation) askStatus(ctx context.Context, n *client.Network) (*health
 }
 
 // askGateways returns a status or an error for each gateway's seat.
-func (in *Invocation) askGateways(ctx context.Context, n *client.Network) ([]*client.Status, []error) {
+func askGateways(ctx context.Context, n *client.Network, ask askStatus) ([]*client.Status, []error) {
 	statuses, errs := make([]*client.Status, n.Gateways().Size()), make([]error, n.Gateways().Size())
 	var asking sync.WaitGroup
 	for i := range statuses {
-		asking.Go(func() { statuses[i], errs[i] = in.client.Status(ctx, client.Via(i)) })
+		asking.Go(func() { statuses[i], errs[i] = ask(ctx, client.Via(i)) })
 	}
 	asking.Wait()
 	return statuses, errs
@@ -72,7 +75,7 @@ func (in *Invocation) explain(err error) error {
 	}
 	ctx, cancel := context.WithTimeout(in.ctx, min(statusPatience, in.timeout))
 	defer cancel()
-	v, _ := in.askStatus(ctx, in.client.Network().Clone())
+	v, _ := diagnose(ctx, in.client.Network().Clone(), in.client.Status)
 	if v == nil || v.Serving {
 		return err
 	}

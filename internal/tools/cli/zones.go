@@ -95,7 +95,7 @@ func (in *Invocation) askPlacement(n *wire.Network) health.Placement {
 	if err != nil || (first.Zone == "" && !slices.ContainsFunc(first.Nodes, func(node client.NodeStatus) bool { return node.Zone != "" })) {
 		return nil
 	}
-	statuses, _ := in.askGateways(ctx, n)
+	statuses, _ := askGateways(ctx, n, in.client.Status)
 	return health.PlacementOf(n, statuses)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	unreadyWords = "Not ready: %s. If that lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
+	unreadyWords = "Not ready: %s. A node that has just started needs a moment. If it lasts, their logs say why: an emptied, full or hung disk, or peers that cannot reach them."
 	archiveWords = "Not ready: %s. Their archives have not answered a check, or have lost files that are yet to be rebuilt from peers."
 	gapWords     = "Still getting the past back, beside new work: %s. Empty or replace no further node of that kind meanwhile."
 )

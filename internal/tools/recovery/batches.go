@@ -94,13 +94,56 @@ func (s *Survey) codingOf(g Gap) wire.Coding {
 	return wire.Coding{Needed: uint8(group.Shards()), Shards: uint8(group.Size()), Group: g.Group}
 }
 
-// silentMayClose reports whether the nodes that do not answer may have the shards that a gap's first batch lacks.
-func (s *Survey) silentMayClose(g Gap) bool {
+// debts is what a group's running nodes say of the batches in a gap.
+type debts struct {
+	group   uint8
+	seats   map[wire.LostBatch]wire.MemberSet // that lack each
+	striped pack.Shelves
+}
+
+// askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many.
+func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
+	const maxLists = 32
+	told, group := debts{gap.Group, map[wire.LostBatch]wire.MemberSet{}, pack.Shelves{}}, s.End.Network.Group(gap.Group)
+	for _, node := range s.running(wire.RoleStorage) {
+		for from, lists := gap.After+1, 0; lists < maxLists && slices.Contains(group.Nodes, node.ID); lists++ {
+			list, ok := nodes.Ask([]Node{node}, &wire.AskLacked{AskDebts: wire.AskDebts{From: from}})[0].(*wire.Debts)
+			if !ok {
+				break
+			}
+			told.striped.Add(node.ID, list.Striped)
+			for _, b := range list.Batches {
+				seats := told.seats[b]
+				seats.Add(node.ID.Index)
+				told.seats[b] = seats
+			}
+			if from = max(from, list.Through+1); list.Through != 0 && (!list.More || from > upTo) {
+				break
+			}
+		}
+	}
+	return told
+}
+
+func (s *Survey) anySilentIn(group uint8) bool {
 	n := s.End.Network
-	return len(s.silent(n, n.Group(g.Group).Nodes, new(wire.Era))) > 0 && !s.isLost(s.codingOf(g), func(seat uint8) bool {
-		v := s.Of(n, wire.NodeID{Role: wire.RoleStorage, Index: seat})
+	return len(s.silent(n, n.Group(group).Nodes, new(wire.Era))) > 0
+}
+
+// awaitsStripes reports whether the nodes that do not answer may have what a pack with a batch of a slot lacks.
+func (s *Survey) awaitsStripes(told debts, slot wire.Slot, lacks func(seat uint8) bool) bool {
+	untold := slices.DeleteFunc(slices.Clone(s.End.Network.Group(told.group).Nodes), func(id wire.NodeID) bool { return lacks(id.Index) })
+	_, awaited := told.striped.Weigh(slot, told.group, untold, s.anySilentIn(told.group))
+	return awaited
+}
+
+// silentMayClose reports whether the nodes that do not answer may have the shards or the stripes that a gap's first batch lacks.
+func (s *Survey) silentMayClose(nodes Nodes, g Gap) bool {
+	lacks := func(seat uint8) bool {
+		v := s.Of(s.End.Network, wire.NodeID{Role: wire.RoleStorage, Index: seat})
 		return v != nil && v.Complete <= g.After
-	})
+	}
+	return s.anySilentIn(g.Group) && (!s.isLost(s.codingOf(g), lacks) || s.awaitsStripes(s.askDebts(nodes, g, g.After+1), g.After+1, lacks))
 }
 
 // Stuck lists the chains that wait for a batch that storage lacks, or that has been given up.

@@ -78,7 +78,7 @@ func (c *costs) reached(floor wire.Slot) map[wire.ChainID]wire.Slot {
 		}
 		told[v.ID.Chain] = max(told[v.ID.Chain], min(v.Slot, max(v.Complete, was.Complete)))
 	}
-	mayClose := slices.ContainsFunc(c.Gaps(), func(g Gap) bool { return g.Lacking && c.silentMayClose(g) })
+	mayClose := slices.ContainsFunc(c.Gaps(), func(g Gap) bool { return g.Lacking && c.silentMayClose(c.nodes, g) })
 	for chain := wire.ChainID(1); c.End.Network.HasChain(chain); chain++ {
 		if mayClose || c.saved.anySilent(chain) {
 			told[chain] = c.End.Last().Slot

@@ -300,6 +300,24 @@ func TestAPlanKeepsBatchesThatSilentStorageNodesMayHave(t *testing.T) {
 	}
 }
 
+func TestAPlanKeepsBatchesOfAPackThatSilentStorageNodesMayComplete(t *testing.T) {
+	for _, c := range []struct {
+		silent, stripes, shards int // shards: so many more nodes have those, and so name no stripe
+		kept                    bool
+	}{{0, 6, 0, false}, {1, 5, 0, false}, {1, 6, 0, true}, {3, 4, 0, true}, {1, 4, 2, true}, {0, 4, 2, false}} {
+		s := newStage(t)
+		s.restore(800)
+		s.each(wire.RoleStorage, c.silent+c.shards, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+		s.lose(wire.RoleStorage, 0, c.silent)
+		s.stripes = c.stripes
+		s.save(1, 250)
+		require.Equal(t, c.kept, len(s.costs()[800].Waits) == 0, "for a chain that goes back: %v", c)
+
+		s.each(wire.RoleExecutor, 0, 3, func(l *wire.LogState) { l.Slot, l.Complete, l.Owed = 300, 300, 1 })
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}) != 300, "for a chain that waits: %v", c)
+	}
+}
+
 // The first chain can come back to slot 300 at best. The second has its last batch in the slot fed.
 func TestAPlanUndoesNoLaterWorkThatAnotherChainMayHaveSaved(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -137,29 +137,11 @@ func (s *Survey) lostSince(nodes Nodes, slot wire.Slot, end *End) (spans []wire.
 }
 
 // lostAfter lists the slots of the first batches in a gap that its group cannot rebuild. A node that does not answer counts as
-// having its shards.
+// having its shards and stripes.
 func (s *Survey) lostAfter(nodes Nodes, gap Gap, end *End) (spans []wire.LostSpan) {
-	const maxLists = 32
-	n, lacking := s.End.Network, map[wire.LostBatch]wire.MemberSet{}
-	group := n.Group(gap.Group)
-	for _, node := range s.running(wire.RoleStorage) {
-		for from, lists := gap.After+1, 0; lists < maxLists && slices.Contains(group.Nodes, node.ID); lists++ {
-			debts, ok := nodes.Ask([]Node{node}, &wire.AskLacked{AskDebts: wire.AskDebts{From: from}})[0].(*wire.Debts)
-			if !ok {
-				break
-			}
-			for _, b := range debts.Batches {
-				seats := lacking[b]
-				seats.Add(node.ID.Index)
-				lacking[b] = seats
-			}
-			if from = max(from, debts.Through+1); debts.Through != 0 && (!debts.More || from > s.End.Last().Slot) {
-				break
-			}
-		}
-	}
-	for b, seats := range lacking {
-		if s.isLost(s.codingOf(gap), seats.Has) && end.Network.GivenUp(b.Slot, gap.Group, b.Root) == 0 {
+	told := s.askDebts(nodes, gap, s.End.Last().Slot)
+	for b, seats := range told.seats {
+		if s.isLost(s.codingOf(gap), seats.Has) && !s.awaitsStripes(told, b.Slot, seats.Has) && end.Network.GivenUp(b.Slot, gap.Group, b.Root) == 0 {
 			spans = append(spans, wire.LostSpan{First: b.Slot, Last: b.Slot})
 		}
 	}

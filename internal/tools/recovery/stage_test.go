@@ -30,6 +30,7 @@ type stage struct {
 	asked   int                  // to renounce
 	tail    *wire.Body           // of the block past the last final one
 	unheld  int                  // so many of the first storage nodes lack its batches
+	stripes int                  // so many of the last storage nodes have a stripe of a pack of all slots, which has no certificate
 	waived  []wire.LostSpan      // were given up, and storage still lacks them
 
 	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
@@ -146,6 +147,9 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
 			}
 			answers[i], list.More = list, state.Owed > 0 && last > list.Through
+			if int(node.ID.Index) >= s.network.Storage().Size()-s.stripes && len(list.Batches) > 0 {
+				list.Striped = []wire.Pack{{Coding: wire.Coding{Needed: 7, Shards: 12}, First: 1, Last: lastSlot}}
+			}
 			for _, span := range s.waived {
 				for slot := max(q.From, span.First); slot <= min(span.Last, list.Through); slot++ {
 					list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})

@@ -2617,7 +2617,9 @@ func (x *RootsResponse) GetExecutors() []*ExecutorRoots {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ask every node after this request, which takes up to 3 s. Otherwise what is said of nodes can be 2 s old.
+	Fresh         bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2650,6 +2652,13 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_harborline_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *StatusRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
 }
 
 type ChainStatus struct {
@@ -4131,8 +4140,9 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x05roots\x18\x06 \x03(\v2\x17.harborline.v1.SlotRootR\x05roots\x12\x1a\n" +
 	"\boutcomes\x18\a \x01(\x04R\boutcomes\"K\n" +
 	"\rRootsResponse\x12:\n" +
-	"\texecutors\x18\x01 \x03(\v2\x1c.harborline.v1.ExecutorRootsR\texecutors\"\x0f\n" +
-	"\rStatusRequest\"\xf1\x01\n" +
+	"\texecutors\x18\x01 \x03(\v2\x1c.harborline.v1.ExecutorRootsR\texecutors\"%\n" +
+	"\rStatusRequest\x12\x14\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xf1\x01\n" +
 	"\vChainStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tlag_slots\x18\x02 \x01(\x04R\blagSlots\x12\x18\n" +

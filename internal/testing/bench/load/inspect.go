@@ -132,8 +132,13 @@ func (in Inspector) askEachChain(
 ) error {
 	began := time.Since(start)
 	var rows []record.Outcome
-	for _, chain := range s.Chains.List() {
-		name := rec.Network.Chain(wire.ChainID(chain)).Name
+	// The proof of an abort has the word of each chain that gives one, so only the others are asked again. The chains take turns at being first.
+	chains, heard := s.Chains.List(), map[string]bool{}
+	for i := range chains {
+		name := rec.Network.Chain(wire.ChainID(chains[(i+int(s.ID[0]))%len(chains)])).Name
+		if heard[name] {
+			continue
+		}
 		var outcome *client.Outcome
 		if err := insist(ctx, deadline, func(ctx context.Context) (err error) {
 			outcome, err = in.Client.Lookup(ctx, s.ID, name)
@@ -141,11 +146,15 @@ func (in Inspector) askEachChain(
 		}); err != nil {
 			return fmt.Errorf("looking up the aborted %s on %s: %w", s.ID, name, err)
 		}
-		outcome.Legs = slices.DeleteFunc(outcome.Legs, func(leg client.LegOutcome) bool { return leg.Chain != name })
+		outcome.Legs = slices.DeleteFunc(outcome.Legs, func(leg client.LegOutcome) bool { return heard[leg.Chain] })
+		for _, leg := range outcome.Legs {
+			heard[leg.Chain] = true
+		}
 		if len(outcome.Legs) > 0 {
 			rows = appendRows(rows, rec, outcome)
 		}
 	}
+	slices.SortFunc(rows, func(a, b record.Outcome) int { return cmp.Compare(a.Chain, b.Chain) })
 	a := rec.Begin(s, record.Lookup, began)
 	a.Fate, a.Ended, a.Outcomes = record.Final, time.Since(start), rec.Outcomes.Add(rows...)
 	return nil

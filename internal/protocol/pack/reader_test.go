@@ -61,7 +61,7 @@ func (r *Reader) records(f Frame) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return expand(f, stored)
+	return expand(f, stored, nil)
 }
 
 func scan[T any, P record[T]](r *Reader, chain wire.ChainID, from wire.Place, visit func(P) bool) error {

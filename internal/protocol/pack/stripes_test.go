@@ -1,13 +1,20 @@
 package pack
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/klauspost/reedsolomon"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
 )
+
+// This file and reader_test.go have a plain reader for the tests, which waits for its chunks. A node has its own, which does not.
+
+// ErrTooFewStripes says that too few holders gave a true chunk of some row.
+var ErrTooFewStripes = errors.New("too few stripes of the pack could be read")
 
 // Source fetches a chunk from its holder. It may fail or lie, but must not change a chunk that it has returned.
 type Source func(at Address) (Chunk, error)
@@ -30,7 +37,7 @@ func NewStripes(p wire.Pack, source Source) (*Stripes, error) {
 	return &Stripes{pack: p, source: source, known: make([][]byte, p.Coding.Shards)}, nil
 }
 
-// Failed has the stripes that have given an error or a false chunk. They are asked only when the others are too few.
+// Failed has the stripes that have given an error or a false chunk.
 func (s *Stripes) Failed() wire.MemberSet { return s.failed }
 
 // Chunk returns a chunk's data, from its holder or else from the others. The caller must not change it. A rebuilt chunk is
@@ -91,13 +98,13 @@ func (s *Stripes) lacking(wanted uint8) []uint8 {
 func (s *Stripes) fetch(stripe uint8) error {
 	at := Address{stripe, s.row}
 	chunk, err := s.source(at)
-	if err != nil {
-		return err
-	} else if err := CheckChunk(&s.pack, at, chunk); err != nil {
-		return err
+	if err == nil {
+		_, err = CheckChunk(&s.pack, at, chunk)
 	}
-	s.known[stripe] = chunk.Data
-	return nil
+	if err == nil {
+		s.known[stripe] = chunk.Data
+	}
+	return err
 }
 
 func (s *Stripes) rebuild(wanted uint8) (err error) {
@@ -131,9 +138,6 @@ func (s *Stripes) walk(offset, length uint64, visit func([]byte) error) error {
 
 func (s *Stripes) read(e Extent) (data []byte, _ error) {
 	err := s.walk(e.Offset, uint64(e.Length), func(part []byte) error {
-		if data == nil { // A length takes memory only once a holder has answered.
-			data = make([]byte, 0, e.Length)
-		}
 		data = append(data, part...)
 		return nil
 	})
@@ -146,34 +150,36 @@ func (s *Stripes) Repair(sink Sink) (*Built, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.walk(0, s.pack.Bytes, copier.Add); err != nil {
+	if err := s.walk(0, s.pack.Bytes, copier.out.write); err != nil {
 		return nil, err
 	}
 	return copier.Finish()
 }
 
-// Copier is Repair for a caller that gets the chunks itself.
-type Copier struct {
-	pack wire.Pack
-	out  *striper
-}
-
-// NewCopier takes a pack that has passed its Check.
-func NewCopier(p wire.Pack, sink Sink) (*Copier, error) {
-	out, err := newStriper(p.Coding, sink)
-	return &Copier{p, out}, err
-}
-
-// Add takes the next data chunk, row by row.
-func (c *Copier) Add(chunk []byte) error {
-	return c.out.write(chunk[:min(uint64(len(chunk)), c.pack.Bytes-c.out.bytes)])
-}
-
-// Finish fails with ErrUnsound unless the stripes that it has made are the pack's.
-func (c *Copier) Finish() (*Built, error) {
-	built, err := c.out.finish(c.pack)
-	if err == nil && built.Pack != c.pack {
-		return nil, fmt.Errorf("%w: its stripes are not the coding of one body", ErrUnsound)
+// Verify gives a Verifier what it wants.
+func (s *Stripes) Verify(n *wire.Network, lastBlock sig.Hash) error {
+	v, err := NewVerifier(n, s.pack, lastBlock)
+	if err != nil {
+		return err
 	}
-	return built, err
+	for extent, wanted := v.Wanted(); wanted; extent, wanted = v.Wanted() {
+		stored, err := s.read(extent)
+		if err != nil {
+			return err
+		} else if err := v.AddWanted(stored); err != nil {
+			return err
+		}
+	}
+	for row := range Rows(&s.pack) {
+		data := make([]Checked, s.pack.Coding.Needed)
+		for stripe := range s.pack.Coding.Needed {
+			if data[stripe].Data, err = s.Chunk(Address{stripe, row}); err != nil {
+				return err
+			}
+		}
+		if err := v.AddRow(data); err != nil {
+			return err
+		}
+	}
+	return v.Finish()
 }
