@@ -35,7 +35,7 @@ func (c *cluster) requireSwitchIn(slot wire.Slot) {
 	}
 	c.start(c.sequencers...)
 	c.awaitProgress(10 * time.Second)
-	require.Equal(c.t, []wire.Amendment{{Slot: slot, Change: wire.SwitchTo(wire.NewestRules)}},
+	require.Equal(c.t, []wire.Amendment{{Slot: slot, Change: wire.SwitchTo(wire.RollingRules)}},
 		c.gateway.cfg.Network.Amendments())
 }
 

@@ -33,7 +33,7 @@ export const maxLegs = 8;
 export const maxLegCalls = 64;
 export const maxMessages = 32;
 export const maxMessageBytes = 1 << 10;
-export const newestRules = 6;
+export const newestRules = 7;
 /** Under any later rules, an entry of an unknown format is skipped. */
 const extensibleRules = 4;
 /** The version of all that this client signs and verifies. Each switch of the rules names the one that it needs. */

@@ -8,7 +8,7 @@ import (
 )
 
 // Number is that of the first release in CHANGELOG.md.
-const Number = "0.6.0"
+const Number = "0.7.0"
 
 // commit is set with the linker's -X where Go does not see the checkout, as in deploy/Dockerfile.
 var commit string

@@ -77,7 +77,7 @@ func (k *Kubernetes) check() error {
 	case !dnsLabel.MatchString(k.Namespace):
 		return errors.New("namespace: give up to 63 lower-case letters, digits or inner hyphens")
 	case !imageName.MatchString(k.Image):
-		return errors.New(`image: name the one that deploy/Dockerfile builds, as in "registry.example.com/harborline:0.6.0"`)
+		return errors.New(`image: name the one that deploy/Dockerfile builds, as in "registry.example.com/harborline:0.7.0"`)
 	case k.StorageClass != "" && slices.ContainsFunc(strings.Split(k.StorageClass, "."), func(s string) bool { return !dnsLabel.MatchString(s) }):
 		return errors.New(`storage_class: give a name that "kubectl get storageclass" lists`)
 	case k.Gateway.Disk != "":

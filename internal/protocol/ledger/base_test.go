@@ -76,7 +76,13 @@ func replayReleased(t *testing.T, rules uint8) {
 }
 
 func TestTheNewestRulesKeepTheirStates(t *testing.T) {
-	l, sum := pooltest.New(t, metered), pinned.Sum(t, wire.NewestRules)
+	for rules := wire.RollingRules; rules <= wire.NewestRules; rules++ {
+		buildUnder(t, rules)
+	}
+}
+
+func buildUnder(t *testing.T, rules wire.Rules) {
+	l, sum := pooltest.New(t, metered, func(g *wire.Genesis) { g.Version = uint8(rules) }), pinned.Sum(t, rules)
 	for i := range uint64(10 * ledger.PageSlots) {
 		if i < 2*ledger.PageSlots {
 			l.Submit(l.Certificate(wire.Lane{}, i, 1000, 1, 2))

@@ -29,7 +29,7 @@ func certified(t *testing.T, n *wire.Network, first, last, until wire.Slot) *wir
 }
 
 func logOfFourSlots(t *testing.T) *pooltest.Log {
-	l := pooltest.New(t)
+	l := pooltest.New(t, func(g *wire.Genesis) { g.Version = 6 })
 	for range 4 {
 		l.Next()
 	}

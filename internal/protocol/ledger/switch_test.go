@@ -17,12 +17,12 @@ func TestAnOutdatedLogSwitchesBeforeItOrdersAnything(t *testing.T) {
 	l := pooltest.New(t, legacy)
 	require.True(t, l.Pool.HasWork(l.State, l.NextTime()))
 	l.Submit(l.Certificate(wire.Lane{}, 0, 10, 1))
-	require.Equal(t, wire.Body{Changes: []wire.SignedChange{{Change: wire.SwitchTo(wire.NewestRules)}}},
+	require.Equal(t, wire.Body{Changes: []wire.SignedChange{{Change: wire.SwitchTo(wire.RollingRules)}}},
 		l.Next().Block.Body)
 
 	l.Network = l.State.Registry()
 	require.Equal(t, wire.LegacyRules, l.Network.RulesAt(1))
-	require.Equal(t, wire.NewestRules, l.Network.RulesAt(2))
+	require.Equal(t, wire.RollingRules, l.Network.RulesAt(2))
 	require.Equal(t, wire.LegacyRules, l.Network.After(0).Rules())
 	require.Zero(t, l.Network.LineupRevision(), "a change of members that was signed before still fits")
 	body := l.Next().Block.Body
@@ -35,10 +35,11 @@ func TestApplyRefusesEachFalseSwitch(t *testing.T) {
 		want  error
 		spoil func(*pooltest.Log, *wire.Body)
 	}{
-		"the same rules": {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules = wire.LegacyRules }},
-		"unknown rules":  {wire.ErrNewerRules, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules++ }},
-		"a revision":     {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Revision++ }},
-		"twice":          {ledger.ErrSwitch, func(_ *pooltest.Log, b *wire.Body) { b.Changes = append(b.Changes, b.Changes...) }},
+		"the same rules":                  {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules = wire.LegacyRules }},
+		"unknown rules":                   {wire.ErrNewerRules, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules = wire.NewestRules + 1 }},
+		"rules that need the nodes' word": {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Rules++ }},
+		"a revision":                      {wire.ErrChange, func(_ *pooltest.Log, b *wire.Body) { b.Changes[0].Change.Revision++ }},
+		"twice":                           {ledger.ErrSwitch, func(_ *pooltest.Log, b *wire.Body) { b.Changes = append(b.Changes, b.Changes...) }},
 		"with a batch": {ledger.ErrSwitch, func(l *pooltest.Log, b *wire.Body) {
 			b.Batches = []wire.CertifiedBatch{{Header: l.Certificate(wire.Lane{}, 0, 10, 1).Header}}
 		}},

@@ -77,6 +77,8 @@ type Set struct {
 // table has each version as it differs from the next.
 var table = func() (t [wire.NewestRules + 1]Set) {
 	var q Set
+	t[6] = q
+
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true
 	q.NoBequests, q.NoErrands = true, true
 	q.EagerClaims, q.EndlessMatch = true, true

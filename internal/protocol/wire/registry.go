@@ -14,7 +14,7 @@ import (
 const GenesisVersion = uint8(NewestRules)
 
 // CommonGenesisVersion is that of a new network's genesis, unless it states Quorums: the newest that clients of release 0.5.0 read.
-// The first block then switches to the NewestRules.
+// The first block then switches to the RollingRules, and later ones follow once the nodes are ready.
 const CommonGenesisVersion = uint8(5)
 
 // Genesis founds a network. Its digest is the network's id, and it is all that a client has to trust.

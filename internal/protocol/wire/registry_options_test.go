@@ -56,7 +56,7 @@ func TestASwitchMustNameTheClientFormatOfItsRules(t *testing.T) {
 	g.Version = 3
 	n, err := wire.NewNetwork(&g)
 	require.NoError(t, err)
-	change := wire.SignedChange{Change: wire.SwitchTo(wire.NewestRules)}
+	change := wire.SignedChange{Change: wire.SwitchTo(wire.RollingRules)}
 	require.NoError(t, n.AllowsSwitch(&change))
 	change.Change.ClientFormat++
 	require.ErrorIs(t, n.AllowsSwitch(&change), wire.ErrChange)

@@ -18,7 +18,7 @@ const (
 	// RollingRules are the first that a network leaves without an outage. It enters them at once, with all its chains.
 	RollingRules Rules = 6
 	// NewestRules are the newest that this program knows. Each release that changes a message or a stored format raises them too.
-	NewestRules Rules = 6
+	NewestRules Rules = 7
 )
 
 // LinkVersion is that of the links' greeting and frames. It stays as it is, since releases tell each other their NewestRules
@@ -46,13 +46,16 @@ func (r Rules) Since5() bool { return r >= 5 }
 // Since6 reports whether these are version 6 or later. Version 5 is that of release 0.5.0.
 func (r Rules) Since6() bool { return r >= 6 }
 
+// Since7 reports whether these are version 7 or later. Version 6 is that of release 0.6.0.
+func (r Rules) Since7() bool { return r >= 7 }
+
 // SwitchTo returns the change with which sequencers switch to some rules. Logs keep their switches, so the format that a
 // version states must stay when ClientFormat goes up.
 func SwitchTo(rules Rules) Change {
 	switch {
 	case !rules.Since4():
 		return Change{Rules: rules}
-	case rules <= 6:
+	case rules <= 7:
 		return Change{Rules: rules, ClientFormat: 1}
 	}
 	return Change{Rules: rules, ClientFormat: ClientFormat}

@@ -22,7 +22,7 @@ import (
 const (
 	first    = 4
 	released = 6 // the last version that a release has
-	newest   = 6
+	newest   = 7
 )
 
 // pathOf is in the folder of each package that has such tests. It has a line for each.
