@@ -249,7 +249,7 @@ It reads every section, since rot can spare the smallest.
 
 ### Bytes
 
-Executors' events name accounts as 64 hex digits, between ids and signers that are random bytes. One Huffman table for both spent over five bits on a digit. History now keeps such strings as their 32 bytes.
+Executors' events name accounts as 64 hex digits, between ids and signers that are random bytes. One Huffman table for both spent over five bits on a digit. History then kept such strings as their 32 bytes, until that proved to [break a released format](bugs/formats-changed-after-their-release.md).
 On the files of 40 chains, blocks shrank from 11.98 to 10.35 MB, in the same time. Zstandard's default level would have saved 0.2% in place of 14%. I had first meant to leave out each record's root, which I put at 4%.
 
 | one run of 20 s each | storage | executors | sequencers | all | required |

@@ -26,6 +26,6 @@ The host was busy throughout, so the p99 shows little. But it was worse in two p
 ## What holds it
 
 Version 6 is released, so its sums can no longer be written anew. They cover the resolver's stories and seeded runs, the bundled applications, errands and answers, the EVM, the ledger and a pack's bytes.
-The fixture of 0.6.0 has a pack, an open errand, and a session with a payee and a period, beside all that the one of 0.5.0 has. It has no withdrawn vote that is still open, and no port.
+The fixture of 0.6.0 was written by the program of b351aa6b. It has a pack, an open errand, and a session with a payee and a period, beside all that the one of 0.5.0 has. It has no withdrawn vote that is still open, and no port.
 
 Writing it failed twice, though nothing was lost. A storage node enters slots in its index once a second, and eight slots now pass sooner than that. And a checkpoint ends with its chain's last work, so the last bundle now has every chain.

@@ -32,6 +32,26 @@ func TestOnlyItsOwnStorageGroupIsSentABatchsSections(t *testing.T) {
 	require.Len(t, seen, 3)
 }
 
+// Nodes of 0.6.0 drop a brief that a later release sends, so a log that they can still be part of has none on its links.
+func TestUntilTheLogLeavesVersion6ItsFollowersGetWholeOverviews(t *testing.T) {
+	w := newWorld(t, func(g *wire.Genesis) { g.Version = 6 })
+	whole := map[wire.Rules][]bool{}
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.ProvenSlice); ok && to.ID.Role == wire.RoleGateway && len(p.Slice.Batches) > 0 {
+			rules := wire.Rules(6 + min(p.Header.Registry.Changes, 1))
+			whole[rules] = append(whole[rules], len(p.Slice.Batches[0].Header.Sections) > 0)
+		}
+		return m
+	}
+	for range 2 {
+		w.commits(time.Second, w.send(add(1)))
+		w.Run(10 * time.Second) // in which the nodes find each other ready
+	}
+	require.Contains(t, whole[6], true)
+	require.NotContains(t, whole[6], false)
+	require.Contains(t, whole[7], false)
+}
+
 // The brief's proof still holds then. The node would owe a batch of no sections, and never repair it.
 func TestAStorageNodeLeavesASequencerThatWithholdsSections(t *testing.T) {
 	w := newWorld(t)

@@ -15,11 +15,11 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// The log has three kinds of entry, each named by its first byte. A block is pieces, shortened (digits.go) and compressed with
-// Zstandard: either some records of at most one page, or one page of a larger record. A commit follows the blocks of one Add, and has
-// their number and the coverage with them. Blocks without a commit do not count. A chunk is a part of an archived table.
+// The log has three kinds of entry, each named by its first byte. A block is pieces, compressed with Zstandard: either some
+// records of at most one page, or one page of a larger record. A commit follows the blocks of one Add, and has their
+// number and the coverage with them. Blocks without a commit do not count. A chunk is a part of an archived table.
 const (
-	tagS2Block = 1 // as releases up to 0.5.0 compressed it, which takes a quarter more
+	tagS2Block = 1 // as releases up to 0.5.0 compressed it, which takes an eighth more
 	tagCommit  = 2
 	tagChunk   = 3
 	tagBlock   = 4
@@ -91,7 +91,6 @@ type packer struct {
 	entries []entry // of the accounts, with room for those of the blocks
 	blocks  []block
 	raw     []byte
-	short   []byte
 	packed  []byte
 	keys    []key
 	last    key
@@ -110,7 +109,7 @@ func newPacker(records []*Record) *packer {
 	}
 	size = min(size, 2*blockBytes)
 	return &packer{
-		raw: make([]byte, 0, size), short: make([]byte, 0, size), packed: make([]byte, 0, size),
+		raw: make([]byte, 0, size), packed: make([]byte, 0, size),
 		entries: make([]entry, 0, entries),
 	}
 }
@@ -134,8 +133,7 @@ func (w *packer) add(r *Record) {
 
 func (w *packer) cut() {
 	if len(w.raw) > 0 {
-		w.short = appendShortened(w.short[:0], w.raw)
-		w.packed = encoder().EncodeAll(w.short, w.packed[:0])
+		w.packed = encoder().EncodeAll(w.raw, w.packed[:0])
 		w.blocks = append(w.blocks, block{append([]byte{tagBlock}, w.packed...), slices.Concat(w.keys, []key{w.last})})
 		w.raw, w.keys = w.raw[:0], w.keys[:0]
 	}
@@ -166,11 +164,7 @@ func expand(data []byte) ([]byte, error) {
 	} else if data[0] == tagS2Block {
 		return s2.Decode(nil, data[1:])
 	}
-	short, err := decoder().DecodeAll(data[1:], nil)
-	if err != nil {
-		return nil, err
-	}
-	return lengthen(short)
+	return decoder().DecodeAll(data[1:], nil)
 }
 
 func unpack(data []byte) (pieces []piece, err error) {

@@ -79,3 +79,10 @@ func TestABriefDoesNotPassForAnOverviewWithClients(t *testing.T) {
 		require.False(t, p.InHeader())
 	}
 }
+
+func TestABriefFromTheNextReleaseArrivesAsAnOverview(t *testing.T) {
+	_, arrive := briefed(t)
+	got, _, err := wire.DecodeNewer(append(wire.AppendMessage(nil, arrive()), "a new field"...))
+	require.NoError(t, err)
+	require.Equal(t, arrive(), got)
+}

@@ -66,10 +66,15 @@ func WeighMessage(data []byte) (m Message, memory int, err error) {
 	}
 	m = constructors[data[0]]()
 	memory, err = codec.DecodeWithin(data[1:], m, roomFor(data))
-	if b, ok := m.(*briefSlice); ok && err == nil {
-		m = (*ProvenSlice)(b)
+	return arrived(m), memory, err
+}
+
+// arrived returns a decoded message as the type that its receivers know.
+func arrived(m Message) Message {
+	if b, ok := m.(*briefSlice); ok {
+		return (*ProvenSlice)(b)
 	}
-	return m, memory, err
+	return m
 }
 
 // DecodeNewer is WeighMessage for what a later release may have sent. That may add kinds, for which the message is nil, and fields
@@ -86,7 +91,7 @@ func DecodeNewer(data []byte) (m Message, memory int, err error) {
 	if known := len(data) - len(rest); err == nil && len(rest) > max(known, smallAddition) { // or a small message would keep much memory
 		return WeighMessage(bytes.Clone(data[:known]))
 	}
-	return m, memory, err
+	return arrived(m), memory, err
 }
 
 const smallAddition = 64

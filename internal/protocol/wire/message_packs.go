@@ -68,7 +68,7 @@ type Chunk struct {
 type FoundChunk struct {
 	Request uint64
 	Chunk
-	Lost bool // the sender has looked, and that chunk of its stripe is missing or wrong
+	Lost bool // the sender has looked, and that chunk of its stripe is missing or wrong. Release 0.6.0 never says so
 }
 
 // Code implements codec.Value.
@@ -117,7 +117,7 @@ func (k *Chunk) Code(c *codec.Coder) {
 func (f *FoundChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	f.Chunk.Code(c)
-	c.Bool(&f.Lost)
+	c.Mark('l', &f.Lost)
 }
 
 // Code implements codec.Value.

@@ -86,7 +86,7 @@ type AskShards struct {
 	Sections []SectionName
 	// One asks for only one shard of each, in a group whose nodes keep two.
 	One bool
-	// Enough, from version 6 on, asks a node that has to read a section from a pack for as many shards as rebuild it.
+	// Enough asks a node that has to read a section from a pack for as many shards as rebuild it. Release 0.6.0 passes over it.
 	Enough bool
 }
 
