@@ -32,6 +32,8 @@ type Set struct {
 	UnlimitedSessions  bool // a grant has no payees and no period
 	NoBequests         bool // no call gives accounts the keys of an older chain
 	UnheardEventsCount bool // the limits on events bind a genesis and a migration, though nobody hears theirs
+	UndatedErrands     bool // an errand's end does not say when it was placed
+	UncountedErrands   bool // a session may place an errand that counts against none of its limits
 
 	// Of package resolve.
 	UnrankedRivals      bool // a leg that is last to vote is refused and passed for the sake of those that wait for the same key
@@ -50,6 +52,10 @@ type Set struct {
 	SilentDeciders      bool // a deciding leg gives no verdict once its own wait, or another leg's, has taken its last turn
 	EagerClaims         bool // on a contended chain, each call that waits for its sender is rehearsed at once
 	NoWithdrawals       bool // a bundle whose verdict is overdue keeps other calls waiting until its deadline
+	BlindForfeits       bool // a forfeit puts scheduled calls off, and leaves open the errands that may have committed
+	NameableRetries     bool // a call can name a scheduled call that is to be made again, and so take it back
+	CouriersSign        bool // history has an errand's commit under its courier
+	MisnamedMisses      bool // a leg that lacks room after a missed report blames a later call of its sender
 
 	// Of the bundled applications.
 	UncappedCards    bool // a session may sell or offer any number of cards
@@ -77,6 +83,8 @@ type Set struct {
 // table has each version as it differs from the next.
 var table = func() (t [wire.NewestRules + 1]Set) {
 	var q Set
+	q.UndatedErrands, q.UncountedErrands, q.BlindForfeits = true, true, true
+	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true
