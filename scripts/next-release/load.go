@@ -89,7 +89,7 @@ func (l *load) pay(ctx context.Context, draft client.Draft, key *client.Key) (*c
 }
 
 // check wants every bundle committed, each leg run under its own chain's rules, and balances that add up.
-func (l *load) check(ctx context.Context) error {
+func (l *load) check(ctx context.Context, r releases) error {
 	if len(l.failures) > 0 {
 		return fmt.Errorf("%d bundles did not commit, first: %w", len(l.failures), errors.Join(l.failures[:min(len(l.failures), 5)]...))
 	}
@@ -104,8 +104,8 @@ func (l *load) check(ctx context.Context) error {
 				continue
 			}
 			id, _ := n.ChainNamed(leg.Chain)
-			switched := func(slot wire.Slot) bool { return n.ChainRulesAt(id, slot) == nextRules }
-			ran := string(leg.Result) == newResult
+			switched := func(slot wire.Slot) bool { return n.ChainRulesAt(id, slot) == r.nextRules }
+			ran := string(leg.Result) == newResult || (!r.madeUp && switched(leg.Slot)) // a real release gives a payment the same result
 			if underNew = append(underNew, ran); ran != switched(leg.Place.Slot) && ran != switched(leg.Slot) {
 				return fmt.Errorf("a leg on %s has the result %q in slot %d, which its rules do not give", leg.Chain, leg.Result, leg.Slot)
 			}

@@ -1,8 +1,9 @@
 // Command next-release upgrades a loaded network of real processes from this release to a made-up next one, as the manual says.
-// That release changes messages, a stored format, a rule of the log and a rule of the chains. One chain is left behind until
-// the end. It fails if any bundle is refused or aborts, and reports how long they waited.
+// That release changes messages, a stored format, a rule of the log and a rule of the chains. With --from it upgrades the last
+// release to this one instead. Each role is for a time ahead of all others, and for a time behind them. One chain is left behind
+// until the end. It fails if any bundle is refused or aborts, and reports how long they waited.
 //
-// Run it as "scripts/upgrade next".
+// Run it as "scripts/upgrade next" or "scripts/upgrade last".
 package main
 
 import (
@@ -33,7 +34,6 @@ import (
 )
 
 const (
-	thisRules, nextRules = wire.NewestRules, wire.NewestRules + 1
 	// What the files in testdata store and return.
 	newFormat, newResult = "a new stored format", `"a new rule"`
 	// Each host has a quarter of each role's nodes, so the loss of one leaves just the quorums.
@@ -49,12 +49,13 @@ const lateChain wire.ChainID = 3
 
 func main() {
 	rate := flag.Int("rate", 300, "bundles a second")
+	from := flag.String("from", "", "the last release's program")
 	flag.Parse()
 	log.SetFlags(0)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	work, err := os.MkdirTemp("", "upgrade-next-")
 	if err == nil {
-		err = run(ctx, work, *rate)
+		err = run(ctx, work, *from, *rate)
 	}
 	if stop(); err != nil {
 		log.Fatalf("FAILED: %v\nThe network and its logs are in %s", err, work)
@@ -66,17 +67,16 @@ func main() {
 type trial struct {
 	*localnet.Net
 	*load
-	ctx             context.Context
-	dir, this, next string // the network's folder, and the programs
-	observers       []*observer
+	releases
+	ctx       context.Context
+	dir       string // the network's folder
+	observers []*observer
 }
 
-func run(ctx context.Context, work string, rate int) error {
-	t := &trial{load: new(load), ctx: ctx, dir: filepath.Join(work, "net"), this: filepath.Join(work, "this"), next: filepath.Join(work, "next")}
-	var building errgroup.Group
-	building.Go(func() error { return runGo(ctx, "build", "-o", t.this, "./cmd/harborline") })
-	building.Go(func() error { return goOnNext(ctx, ".", "build", "-o", t.next, "./cmd/harborline") })
-	if err := errors.Join(building.Wait(), t.create()); err != nil {
+func run(ctx context.Context, work, from string, rate int) error {
+	programs, err := build(ctx, work, from)
+	t := &trial{load: new(load), releases: programs, ctx: ctx, dir: filepath.Join(work, "net")}
+	if err := errors.Join(err, t.create()); err != nil {
 		return err
 	}
 	defer func() {
@@ -87,7 +87,9 @@ func run(ctx context.Context, work string, rate int) error {
 			o.stop()
 		}
 	}()
-	err := t.restart(t.this, t.Nodes...)
+	if err = t.restart(t.this, t.Nodes...); err == nil {
+		err = t.begins()
+	}
 	if err == nil {
 		t.Client, err = client.Open(t.GenesisPath, client.Options{})
 	}
@@ -96,7 +98,7 @@ func run(ctx context.Context, work string, rate int) error {
 	}
 	defer t.Close()
 
-	t.begin("This release takes load")
+	t.begin("The old release takes load")
 	loading, stop := context.WithCancel(ctx)
 	defer stop()
 	upgraded := make(chan error, 1)
@@ -109,7 +111,7 @@ func run(ctx context.Context, work string, rate int) error {
 	if err := <-upgraded; err != nil {
 		return err
 	}
-	return t.check(ctx)
+	return t.check(ctx, t.releases)
 }
 
 func (t *trial) create() error {
@@ -143,12 +145,20 @@ func (t *trial) upgrade() error {
 			return t.restart(program, t.where(func(id wire.NodeID) bool { return int(id.Index)%hosts == number && id.Chain != lateChain })...)
 		}
 	}
+	const sequencers, storage, gateways, executors = wire.RoleSequencer, wire.RoleStorage, wire.RoleGateway, wire.RoleExecutor
 	late := t.where(func(id wire.NodeID) bool { return id.Chain == lateChain })
 	for _, step := range []struct {
 		name string
 		does []func() error
 	}{
-		{"Two hosts get the next release", []func() error{t.startObservers, host(0, t.next), host(1, t.next)}},
+		{"The sequencers go first", []func() error{t.startObservers, t.only(sequencers)}},
+		{"The gateways go last", []func() error{t.only(sequencers, storage, executors), t.stays}},
+		{"Storage goes first", []func() error{t.only(storage)}},
+		{"The sequencers go last", []func() error{t.only(storage, gateways, executors)}},
+		{"The gateways go first", []func() error{t.only(gateways)}},
+		{"Storage goes last", []func() error{t.only(sequencers, gateways, executors)}},
+		{"The executors go first", []func() error{t.only(executors)}},
+		{"Two hosts get the new release", []func() error{host(0, t.next), host(1, t.next)}},
 		{"One goes back", []func() error{t.stays, host(1, t.this)}},
 		{"Three hosts have it, which is a quorum", []func() error{host(1, t.next), host(2, t.next), t.stays}},
 		{"The last host gets it, and the log switches", []func() error{host(3, t.next), t.switches(chains[lateChain-1])}},
@@ -170,6 +180,23 @@ func (t *trial) upgrade() error {
 	}
 	time.Sleep(time.Second)
 	return nil
+}
+
+// only gives some roles the new program and the others the old one, host by host. Those go back first, so the log never switches.
+func (t *trial) only(roles ...wire.Role) func() error {
+	return func() error {
+		for _, program := range []string{t.this, t.next} {
+			for host := range hosts {
+				nodes := t.where(func(id wire.NodeID) bool {
+					return int(id.Index)%hosts == host && id.Chain != lateChain && slices.Contains(roles, id.Role) == (program == t.next)
+				})
+				if err := t.restart(program, slices.DeleteFunc(nodes, func(n *localnet.Node) bool { return n.Program == program })...); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
 }
 
 func (t *trial) where(keep func(wire.NodeID) bool) []*localnet.Node {
@@ -215,7 +242,7 @@ func (t *trial) await(lacking func() error) error {
 	}
 }
 
-// rules asks this release's command line.
+// rules asks the old release's command line.
 func (t *trial) rules() (health.Rules, error) {
 	var report health.Report
 	said, err := exec.CommandContext(t.ctx, t.this, "status", "--json", "--genesis", t.GenesisPath).Output()
@@ -225,6 +252,17 @@ func (t *trial) rules() (health.Rules, error) {
 	return report.Rules, err
 }
 
+// begins waits until the new network has come to the old release's rules, with all its chains.
+func (t *trial) begins() error {
+	return t.await(func() error {
+		rules, err := t.rules()
+		if err == nil && rules.Shared != t.thisRules {
+			err = fmt.Errorf("the network has not come to its program's rules: %+v", rules)
+		}
+		return err
+	})
+}
+
 // stays checks that status shows who is ready, and that there is still a way back after the sequencers have asked twice.
 func (t *trial) stays() error {
 	time.Sleep(2500 * time.Millisecond)
@@ -232,7 +270,7 @@ func (t *trial) stays() error {
 		rules, err := t.rules()
 		if err != nil {
 			return err
-		} else if rules.Log != thisRules || t.stores(newFormat) {
+		} else if rules.Log != t.thisRules || t.stores(newFormat) {
 			return errors.New("the log has switched, or has stored a new format")
 		}
 		var waiting []string
@@ -254,7 +292,7 @@ func (t *trial) switches(late ...string) func() error {
 		return t.await(func() error {
 			rules, err := t.rules()
 			named := slices.EqualFunc(rules.Late, late, func(r health.Readiness, name string) bool { return r.Name == name })
-			if err == nil && (rules.Log != nextRules || !named || (rules.Shared == nextRules) != (len(late) == 0) || !t.stores(newFormat)) {
+			if err == nil && (rules.Log != t.nextRules || !named || (rules.Shared == t.nextRules) != (len(late) == 0) || t.stores(newFormat) != t.madeUp) {
 				err = fmt.Errorf("the switch is not complete: %+v", rules)
 			}
 			return err
