@@ -109,6 +109,15 @@ install_npm_packages() {
 	download npm --prefix evm/viem ci --no-audit --no-fund
 }
 
+# The tutorials install packages within their tests' time limits, and so must find them in npm's cache.
+fetch_for_tutorials() {
+	local folder=$PWD/bin/tutorials named
+	mapfile -t named < <(sed -n '/^npm install/,/[^\\]$/p' docs/start/tutorial.md docs/build/evm-tutorial.md | grep -oE '[^ ]+@[0-9][^ ]*')
+	rm -rf "$folder" && mkdir "$folder" && cp clients/typescript/package.json "$folder"
+	download npm --prefix "$folder" install --ignore-scripts --no-audit --no-fund "${named[@]}"
+	rm -r "$folder"
+}
+
 # Hardhat and Ponder need a later Node than the rest, which is tested on the oldest that it supports.
 install_evm_tools() {
 	[ -x bin/node/bin/node ] || download micromamba create -q -y -r "$PWD/bin/mamba" -p "$PWD/bin/node" -c conda-forge nodejs=22
@@ -125,7 +134,8 @@ computing_packages() { packages -v "$live_imports"; }
 build() {
 	download go mod download
 	download go -C evm mod download
-	side_by_side build_plain build_race build_other_json
+	download go mod tidy -diff # which fetches what the tutorial's "go mod tidy" needs
+	side_by_side build_plain build_race build_other_json build_static
 }
 
 build_plain() {
@@ -136,19 +146,25 @@ build_plain() {
 
 build_race() { go build -race ./cmd/...; }
 
+# As scripts/release and scripts/kubernetes do.
+build_static() {
+	CGO_ENABLED=0 go build -trimpath ./cmd/harborline ./cmd/harborline-index
+	CGO_ENABLED=0 go build ./cmd/harborline ./scripts/kubernetes/kubelet
+}
+
 build_other_json() { GOEXPERIMENT=jsonv2 go build ./internal/tools/cli ./internal/process/roles; }
 
 lint() { side_by_side lint_go lint_node; }
 
 lint_go() {
 	go mod tidy -diff
-	bin/golangci-lint run --timeout 30m ./...
+	bin/golangci-lint run --timeout $starved ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 	GOOS=windows go build ./...
 	GOOS=windows go build -C evm ./...
 	GOOS=windows go vet ./client/... ./cmd/... ./internal/process/api/... ./internal/base/system # the tests of nodes need Unix
 	go -C evm mod tidy -diff
-	(cd evm && ../bin/golangci-lint run --timeout 30m ./...)
+	(cd evm && ../bin/golangci-lint run --timeout $starved ./...)
 }
 
 lint_node() {
@@ -165,13 +181,14 @@ short_tests() {
 	go test -C evm -short ./...
 }
 
-# These get only the processor time that the live checks leave.
+# These get only the processor time that the live checks leave, so only the limit of the whole run says that one hangs.
+starved=75m
 computing_checks() {
 	chrt --idle --pid 0 $BASHPID || renice -n 19 -p $BASHPID
 	side_by_side lint_go computing_tests computing_race other_libraries
 }
 
-computing_tests() { computing_packages | xargs go test -timeout 30m; }
+computing_tests() { computing_packages | xargs go test -timeout $starved; }
 
 # Roots must depend neither on which encoding/json a program is built with, nor on the library that checks signatures.
 other_libraries() {
@@ -184,9 +201,9 @@ other_libraries() {
 unthreaded='/(apps|examples|internal/(core/follower|executor/(checkpoint|history)|gateway|protocol/(ledger|wire)|sequencer|storage|testing/simulate))(/|$)'
 
 # Short mode leaves out the longest runs, which the race detector would slow tenfold.
-race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout 30m; }
+race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout "$1"; }
 
-computing_race() { computing_packages | race; }
+computing_race() { computing_packages | race $starved; }
 
 # The linter, the TypeScript tests and the checker each compile the client, so no two of them run together.
 first_live_checks() { side_by_side load_tests live_tests other_json lint_node; }
@@ -206,7 +223,7 @@ evm_tests() {
 other_json() { GOEXPERIMENT=jsonv2 go test ./internal/testing/fixture; }
 
 live_race() {
-	live_packages | race
+	live_packages | race 30m
 	go test -race -tags portable ./internal/process/transport # the poller of systems other than Linux
 }
 
@@ -272,12 +289,22 @@ upgrade_from_9e40df52() {
 	scripts/upgrade 9e40df52 at-once 8600
 }
 
+upgrade_from_b351aa6b() {
+	scripts/upgrade b351aa6b rolling 8800
+	scripts/upgrade b351aa6b at-once 8800
+}
+
+# From the last release, with no outage. Nothing may be refused or aborted.
+upgrade_from_last() { scripts/upgrade last --rate 100; }
+
 # To a made-up release, which changes a message, a stored format and a rule. Nothing may be refused or aborted.
 upgrade_to_next() { scripts/upgrade next --rate 100; }
 
 early_upgrades() { side_by_side upgrade_from_0_1_0 upgrade_from_450da15 upgrade_from_da203992; }
 
-late_upgrades() { side_by_side upgrade_from_c054976b upgrade_from_9e40df52; }
+late_upgrades() { side_by_side upgrade_from_c054976b upgrade_from_9e40df52 upgrade_from_b351aa6b; }
+
+upgrades_without_an_outage() { side_by_side upgrade_from_last upgrade_to_next; }
 
 # The manual's page for Kubernetes, against a real control plane. Its pods run as another user, so it needs root.
 kubernetes() { $as_root env PATH="$PWD/bin/kubernetes/bin:$PATH" scripts/kubernetes/run; }
@@ -291,7 +318,7 @@ all_workloads() { in_turn workloads race_workloads; }
 
 checker_then_early_upgrades() { in_turn checker early_upgrades; }
 
-late_upgrades_then_the_next() { in_turn late_upgrades upgrade_to_next; }
+late_upgrades_then_the_next() { in_turn late_upgrades upgrades_without_an_outage; }
 
 recovery_then_kubernetes() { in_turn recovery kubernetes; }
 

@@ -19,7 +19,8 @@ func ranInChild(t *testing.T) bool {
 		return false
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
-	child.Env = append(os.Environ(), inChild+"=1")
+	// Otherwise glibc reserves 64 MiB of addresses for each further thread, and the runtime starts those when it likes.
+	child.Env = append(os.Environ(), inChild+"=1", "MALLOC_ARENA_MAX=1")
 	said, err := child.CombinedOutput()
 	require.NoError(t, err, "%.300s", said)
 	return true

@@ -12,7 +12,6 @@ func TestTheEVMTutorialWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	page, r, port := readPage(t, "build/evm-tutorial.md", "forge", "cast", "npm", "git"), newReader(t), localnettest.Ports(t)
 	r.run(publishRepository)
-	r.run(`export npm_config_audit=false npm_config_prefer_offline=true`)
 	r.follow(strings.NewReplacer(":8545", fmt.Sprint(":", port), ":8546", fmt.Sprint(":", port+1)).Replace(page), "")
 }
 

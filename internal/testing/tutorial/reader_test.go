@@ -70,6 +70,7 @@ type reader struct {
 func newReader(t *testing.T) *reader {
 	r := &reader{t: t, folder: t.TempDir(), shelf: t.TempDir(), terminals: map[string]func(){}}
 	r.env = []string{"ROOT=" + root, "SHELF=" + r.shelf, fmt.Sprint("HARBORLINE_PORT=", localnettest.Ports(t))}
+	r.env = append(r.env, "npm_config_audit=false", "npm_config_prefer_offline=true") // so it asks no registry for what it has
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "HARBORLINE_") && !strings.HasPrefix(variable, "GIT_") {
 			r.env = append(r.env, variable)
