@@ -75,6 +75,12 @@ func TestSameSeedSameRunOnLossyLinks(t *testing.T) {
 		w.Conditions = sim.Conditions{
 			Delay: time.Millisecond, Jitter: 5 * time.Millisecond, Loss: .1, Duplicate: .1, Reorder: .1,
 		}
+		w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message { // chance alone does not always lose a report
+			if _, isShare := m.(*wire.ReportShare); isShare && w.metric(w.executor(1, 0), "report_resends_total") == 0 {
+				return nil
+			}
+			return m
+		}
 		all := w.load(time.Second, 4)
 		w.Run(time.Second)
 		w.Conditions = healthy

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -252,6 +253,33 @@ func TestProvisionalResultsComeOnlyOnRequestAndFromOneExecutor(t *testing.T) {
 	w.commits(time.Second, w.send(add(1), add(2)))
 	w.Run(20 * time.Millisecond) // outcomes that were signed ahead have overtaken them
 	require.Len(t, senders, 2, "one for each chain")
+}
+
+// A standby goes to rest without a word, and then sends none.
+func TestProvisionalResultsAreAskedOfAPrimaryEvenIfTheStandbyWasQuickest(t *testing.T) {
+	w := newWorld(t)
+	executors, standbyHeard := w.Network.Executors(1), map[wire.Attestation]bool{}
+	var asked []uint8
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Results:
+			if executors.Standby(from.ID.Index) {
+				standbyHeard[m.Attestation] = true
+			} else if !standbyHeard[m.Attestation] {
+				return nil
+			}
+		case *wire.Push:
+			if m.Provisional {
+				asked = append(asked, to.ID.Index)
+			}
+		}
+		return m
+	}
+	for range 2 {
+		w.commits(5*time.Second, w.send(add(1)))
+	}
+	require.Len(t, asked, 2)
+	require.False(t, slices.ContainsFunc(asked, executors.Standby))
 }
 
 func TestATagInUseIsRefusedAndACancelLeavesTheOtherTagsOfItsID(t *testing.T) {

@@ -43,7 +43,7 @@ type taker interface {
 
 // replicas is what we know of a chain's executors.
 type replicas struct {
-	quickest     uint8     // the first to be heard of the newest attestation
+	quickest     uint8     // the first primary to be heard of the newest attestation
 	tookOver     time.Time // when we last called on the standbys
 	standbyHeard time.Time
 	held         [wire.MaxMembers]struct{ attestations, bytes int32 }
@@ -179,6 +179,9 @@ func (o *outcomes) predatesSigners(a *attested) bool {
 func (o *outcomes) agreed(a *attested, signatures []wire.TreeSignature) {
 	a.signed = &wire.SignedAttestation{Statement: a.statement, Signatures: signatures}
 	a.replicas.quickest = a.opener
+	for i := 0; i < len(signatures) && a.executors.Standby(a.replicas.quickest); i++ { // which may go to rest, and then tells nothing
+		a.replicas.quickest = signatures[i].Executor
+	}
 	if a.renewals == 0 {
 		o.gap.Observe(min(o.cfg.Now().Sub(a.since), o.takeOverAfter()/2))
 	}
