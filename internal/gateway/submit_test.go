@@ -258,15 +258,16 @@ func TestProvisionalResultsComeOnlyOnRequestAndFromOneExecutor(t *testing.T) {
 // A standby goes to rest without a word, and then sends none.
 func TestProvisionalResultsAreAskedOfAPrimaryEvenIfTheStandbyWasQuickest(t *testing.T) {
 	w := newWorld(t)
-	executors, standbyHeard := w.Network.Executors(1), map[wire.Attestation]bool{}
+	executors, standbySpoke := w.Network.Executors(1), map[wire.Attestation]time.Duration{}
 	var asked []uint8
 	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Results:
-			if executors.Standby(from.ID.Index) {
-				standbyHeard[m.Attestation] = true
-			} else if !standbyHeard[m.Attestation] {
-				return nil
+			at, spoke := standbySpoke[m.Attestation]
+			if !executors.Standby(from.ID.Index) && (!spoke || w.Elapsed() < at+10*time.Millisecond) {
+				return nil // the gateway asks again
+			} else if !spoke {
+				standbySpoke[m.Attestation] = w.Elapsed()
 			}
 		case *wire.Push:
 			if m.Provisional {
