@@ -55,7 +55,7 @@ func Execute(ctx context.Context, root *cobra.Command, args []string) int {
 
 // prepare holds every command's flags to the same rules. ran tells an error of a command from one of its command line.
 func prepare(cmd *cobra.Command, ran *bool) {
-	readDecimals(cmd.Flags())
+	readAsTyped(cmd.Flags())
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			if err := refuseEmpty(cmd.Flags()); err != nil {

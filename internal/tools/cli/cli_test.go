@@ -57,13 +57,17 @@ func (u *user) startNetwork() *localnet.Net {
 }
 
 func (u *user) try(line string) (code int, stdout, stderr string) {
+	return u.tryWords(strings.Fields(line)...)
+}
+
+func (u *user) tryWords(words ...string) (code int, stdout, stderr string) {
 	var out, problems bytes.Buffer
 	root := &cobra.Command{Use: "harborline"}
 	root.AddCommand(Commands()...)
 	root.SetIn(strings.NewReader(u.stdin))
 	root.SetOut(&out)
 	root.SetErr(&problems)
-	return Execute(u.Context(), root, strings.Fields(line)), out.String(), problems.String()
+	return Execute(u.Context(), root, words), out.String(), problems.String()
 }
 
 // run requires an exit code, and that the output has each of some texts.

@@ -25,16 +25,40 @@ func refuseEmpty(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-// decimal is a flag for an integer. Left alone, pflag would read 010 as eight.
-type decimal struct{ pflag.Value }
-
-func readDecimals(flags *pflag.FlagSet) {
+// readAsTyped has flags take their values as people mean them.
+func readAsTyped(flags *pflag.FlagSet) {
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if strings.HasPrefix(strings.TrimPrefix(flag.Value.Type(), "u"), "int") {
+		if kind := flag.Value.Type(); strings.HasPrefix(strings.TrimPrefix(kind, "u"), "int") {
 			flag.Value = decimal{flag.Value}
+		} else if slice, ok := flag.Value.(sliceValue); ok && kind == "stringSlice" {
+			flag.Value = commaList{slice}
 		}
 	})
 }
+
+type sliceValue interface {
+	pflag.Value
+	pflag.SliceValue
+}
+
+// commaList is a flag whose items are parted by commas or line breaks. Left alone, pflag would drop all lines but the first.
+type commaList struct{ sliceValue }
+
+func (l commaList) Set(text string) error {
+	for line := range strings.SplitSeq(text, "\n") {
+		if err := l.sliceValue.Set(strings.TrimSpace(line)); err != nil {
+			return err
+		}
+	}
+	items := l.GetSlice()
+	for i := range items {
+		items[i] = strings.TrimSpace(items[i])
+	}
+	return l.Replace(items)
+}
+
+// decimal is a flag for an integer. Left alone, pflag would read 010 as eight.
+type decimal struct{ pflag.Value }
 
 func (d decimal) Set(text string) error {
 	number := fitInteger("bigint", strings.ReplaceAll(text, "_", ""))

@@ -28,6 +28,7 @@ func TestNoSlipOrFaultOfTheUsersMachineHidesOrChangesAPayment(t *testing.T) {
 	step := func(name string, run func(*user)) { t.Run(name, func(t *testing.T) { run(&user{T: t}) }) }
 	step("empty flags", emptyFlagSteps)
 	step("numbers in flags", numberSteps)
+	step("lists of several lines", listSteps)
 	step("the wrong file for --out", outFileSteps)
 	step("an output that fails", failingOutputSteps)
 	step("a chain that is new", newChainSteps)
@@ -54,6 +55,18 @@ func numberSteps(u *user) {
 	u.run(exitBadInput, "read points balance account=bob --slot 0", "1 or more")
 	u.run(exitBadInput, "history points "+client.PublicKey{}.String(), "all zeros")
 	u.run(exitBadInput, "chain set cards --state-limit 1,2GiB --out limit.change", "needs a size")
+}
+
+// A shell gives such a value for --chains "$(cat FILE)".
+func listSteps(u *user) {
+	for _, list := range []string{"payments\ncards", "payments\r\ncards\r", "\npayments \n\n cards\n", "payments, cards"} {
+		u.run(0, "account session carol --chains payments,cards --methods transfer --spend 500 --from alice")
+		code, _, said := u.tryWords("account", "remove", "carol", "--chains", list, "--from", "alice")
+		require.Zero(u, code, said)
+		for _, chain := range []string{"payments", "cards"} {
+			u.run(exitAborted, "call "+chain+" transfer to=carol amount=1 --account alice --from carol", "not_authorized")
+		}
+	}
 }
 
 func outFileSteps(u *user) {
