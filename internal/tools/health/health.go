@@ -95,7 +95,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	v.checkLinks(n, statuses, nodes.answering)
 	v.checkArchives(nodes)
 	v.Rules = rulesOf(n, statuses)
-	v.checkZones(n, PlacementOf(n, statuses), nodes.answering)
+	v.checkZones(n, PlacementOf(n, statuses), nodes)
 	return v
 }
 

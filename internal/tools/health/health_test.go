@@ -141,3 +141,30 @@ func TestStatusWarnsOfAnEVMIDThatOtherNetworksShare(t *testing.T) {
 		require.Equal(t, warns, strings.Contains(strings.Join(DiagnoseAt(n, s).Problems, " "), "has the EVM id"), id)
 	}
 }
+
+func TestStatusSparesNoZoneThatIsNeededBesideNodesThatAreNotReady(t *testing.T) {
+	n := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: 4, Gateways: 2, Chains: 1, Executors: 3})
+	for work, spoil := range map[string]func(*client.Status){
+		"ordering":                           func(s *client.Status) { s.Nodes[1].Unready = true },
+		"saving":                             func(s *client.Status) { s.Nodes[5].Unready = true },
+		"saving, with too few ready already": func(s *client.Status) { s.Nodes[5].Unready, s.Nodes[6].Unready = true, true },
+		"all calls": func(s *client.Status) {
+			if s.Gateway == 1 {
+				s.Closed = &client.Error{Code: client.CodeUnavailable}
+			}
+		},
+	} {
+		var all []*client.Status
+		for i := range 2 {
+			s := &client.Status{Gateway: i, Zone: fmt.Sprint("z", i), Ready: true, Slot: 9, Time: sim.Epoch, Clock: sim.Epoch, Received: sim.Epoch}
+			for _, id := range n.Nodes() {
+				s.Nodes = append(s.Nodes, client.NodeStatus{Name: n.Name(id), Answering: true, Zone: fmt.Sprint("z", id.Index)})
+			}
+			spoil(s)
+			all = append(all, s)
+		}
+		v := Diagnose(n, all)
+		require.Contains(t, strings.Join(v.Problems, "\n"), "the loss of zone z0 would stop", work)
+		require.NotEmpty(t, v.Zones[0].Stops, work)
+	}
+}

@@ -22,17 +22,19 @@ type standings struct {
 	network *client.Network
 
 	answering, ready, archiveFault, archiveCrowded, backfilling map[string]bool
-	unreadDays                                                  map[string]int // the most that a gateway gives
+	closed                                                      map[string]bool // gateways that take no submissions
+	unreadDays                                                  map[string]int  // the most that a gateway gives
 }
 
 func standingsOf(n *client.Network, statuses []*client.Status) *standings {
-	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
+	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
 	for i, s := range statuses {
 		if s == nil {
 			continue
 		}
 		gateway := n.Name(n.Gateways().Nodes[i])
 		all.answering[gateway], all.ready[gateway] = true, true // checkGateways says if it takes no submissions
+		all.closed[gateway] = s.Closed != nil
 		for _, node := range s.Nodes {
 			all.answering[node.Name] = all.answering[node.Name] || node.Answering
 			all.ready[node.Name] = all.ready[node.Name] || (node.Answering && !node.Unready)

@@ -31,24 +31,30 @@ type Duty struct {
 	work   string // for executors, their chain's name
 	seats  []wire.NodeID
 	needed int
+	out    map[wire.NodeID]bool // the seats that do no work now
 }
 
 // Ordering is the duty of the sequencers.
 func Ordering(n *wire.Network) Duty {
-	return Duty{"ordering", n.Sequencers().Nodes, n.Sequencers().Quorum}
+	return Duty{work: "ordering", seats: n.Sequencers().Nodes, needed: n.Sequencers().Quorum}
 }
 
 // Sending is the duty of some gateways.
-func Sending(seats []wire.NodeID) Duty { return Duty{"all calls", seats, 1} }
+func Sending(seats []wire.NodeID) Duty { return Duty{work: "all calls", seats: seats, needed: 1} }
 
 // Saving is the duty of a storage group in use, if it has these seats.
 func Saving(n *wire.Network, group uint8, seats []wire.NodeID) Duty {
-	return Duty{"saving" + inGroup(n, group), seats, n.GroupThresholds(len(seats)).Quorum}
+	return Duty{work: "saving" + inGroup(n, group), seats: seats, needed: n.GroupThresholds(len(seats)).Quorum}
 }
 
 // Running is the duty of a chain's executors.
 func Running(chain string, seats []wire.NodeID) Duty {
-	return Duty{chain, seats, wire.ExecutorThresholds(len(seats)).Quorum}
+	return Duty{work: chain, seats: seats, needed: wire.ExecutorThresholds(len(seats)).Quorum}
+}
+
+// without counts the duty's seats but for some.
+func (d *Duty) without(gone func(wire.NodeID) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(d.seats), gone))
 }
 
 func inGroup(n *wire.Network, group uint8) string {
@@ -68,7 +74,9 @@ func Duties(n *wire.Network) []Duty {
 		}
 		// A batch lies on the seats that there were at its time.
 		for size := n.FirstSize(group); size <= len(seats) && n.EverUsed(group); size++ {
-			duties = append(duties, Duty{"the reading of saved batches" + inGroup(n, group), seats[:size], pack.Holders(size, n.GroupThresholds(size))})
+			duties = append(duties, Duty{
+				work: "the reading of saved batches" + inGroup(n, group), seats: seats[:size], needed: pack.Holders(size, n.GroupThresholds(size)),
+			})
 		}
 	}
 	duties = append(duties, Sending(n.Gateways().Held()))
@@ -89,9 +97,10 @@ func (p Placement) Zones(duties ...Duty) (zones []Zone) {
 	for _, name := range slices.Sorted(maps.Keys(nodes)) {
 		zone, stopped := Zone{Name: name, Nodes: nodes[name], Stops: []string{}, StopsChains: []string{}}, map[string]bool{}
 		for _, d := range duties {
-			left := len(slices.DeleteFunc(slices.Clone(d.seats), func(id wire.NodeID) bool { return p[id] == name }))
+			inZone := func(id wire.NodeID) bool { return p[id] == name }
+			left := d.without(func(id wire.NodeID) bool { return inZone(id) || d.out[id] })
 			switch role := d.seats[0].Role; {
-			case left >= d.needed:
+			case left >= d.needed || !slices.ContainsFunc(d.seats, inZone):
 			case role == wire.RoleExecutor:
 				zone.StopsChains = append(zone.StopsChains, d.work)
 			case !stopped[d.work]:
@@ -172,8 +181,9 @@ func PlacementOf(n *client.Network, statuses []*client.Status) Placement {
 }
 
 // checkZones says nothing of a network whose nodes name no zones.
-func (v *Report) checkZones(n *client.Network, p Placement, answering map[string]bool) {
-	if v.Zones = p.Zones(Duties(n)...); len(v.Zones) == 0 {
+func (v *Report) checkZones(n *client.Network, p Placement, nodes *standings) {
+	planned, answering := p.Zones(Duties(n)...), nodes.answering
+	if v.Zones = p.Zones(presentDuties(n, nodes)...); len(v.Zones) == 0 {
 		return
 	}
 	var unplaced []string
@@ -190,23 +200,31 @@ func (v *Report) checkZones(n *client.Network, p Placement, answering map[string
 			v.Warn("No node of zone %s answers.", zone.Name)
 		}
 	}
-	if risks := Risks(v.Zones); len(risks) > 0 {
-		v.Warn("%s %s", strings.Join(risks, " "), ZoneAdvice(n, v.Zones))
+	if risks := Risks(planned); len(risks) > 0 {
+		v.Warn("%s %s", strings.Join(risks, " "), ZoneAdvice(n, planned))
 	}
-	var present []Duty // one that has stopped already has its own warning
-	for _, d := range Duties(n) {
-		if d.seats = slices.DeleteFunc(slices.Clone(d.seats), func(id wire.NodeID) bool { return !answering[n.Name(id)] }); len(d.seats) >= d.needed {
-			present = append(present, d)
-		}
-	}
-	for i, zone := range p.Zones(present...) {
-		if stopped := zone.stopped(); stopped != "" && v.Zones[i].stopped() == "" {
-			v.Warn("With the nodes that are down now, the loss of zone %s would stop %s.", zone.Name, stopped)
+	for i, zone := range v.Zones {
+		if stopped := zone.stopped(); stopped != "" && planned[i].stopped() == "" {
+			v.Warn("With the nodes that are not ready, or down now, the loss of zone %s would stop %s.", zone.Name, stopped)
 		}
 	}
 	if len(unplaced) > 0 {
 		v.Warn("No zone is set for %s, so the loss of a zone may stop more than is known. Set zone in their node.toml.", display.SomeOf(unplaced))
 	}
+}
+
+// presentDuties counts only on the nodes that are ready. A duty for which too few even answer has its own warning, so it is left as planned.
+func presentDuties(n *client.Network, nodes *standings) []Duty {
+	out, duties := map[wire.NodeID]bool{}, Duties(n)
+	for _, id := range n.Nodes() {
+		out[id] = !nodes.ready[n.Name(id)] || nodes.closed[n.Name(id)]
+	}
+	for i := range duties {
+		if d := &duties[i]; d.without(func(id wire.NodeID) bool { return !nodes.answering[n.Name(id)] }) >= d.needed {
+			d.out = out
+		}
+	}
+	return duties
 }
 
 // stopped says all that the zone's loss would stop, and is empty if that is nothing.
