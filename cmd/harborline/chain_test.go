@@ -197,6 +197,8 @@ func TestAnAuthorsChainJoinsARunningNetwork(t *testing.T) {
 	chain := a.start("chain run tickets")
 	chain.await("is ready")
 	require.Contains(t, a.run(0, "describe tickets"), "Buys one ticket")
+	require.Contains(t, a.run(2, "chain run tickets"), "runs already")
+	require.Contains(t, a.run(2, "chain run points --module tickets"), "runs already")
 
 	a.write("buy.toml", purchase)
 	a.run(0, "call tickets open show=gala seats=2 price=25 --from bob")

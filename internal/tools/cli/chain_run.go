@@ -173,6 +173,8 @@ func (c *crew) followRegistry() error {
 			if err = adopt(node); err == nil && node.PID() == 0 {
 				c.in.note("%s runs already, with the program that it was started with. To change that, stop the command that runs it.", node.Name)
 			}
+		} else if layout.InUse(node.Dir) { // whatever answers at its address would pass for this program
+			err = badInput("%s runs already. Stop the command that runs it, or give your chain another name", node.Name)
 		} else {
 			err = node.Start()
 		}
