@@ -150,28 +150,60 @@ var coldClasses = []types.ObjectStorageClass{
 	types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive, types.ObjectStorageClassIntelligentTiering,
 }
 
-func (b *bucket) list(ctx context.Context, prefix string) (files []node.ArchivedFile, err error) {
+// list returns all the files or fails, since a restore takes the last one that it is shown for the log's end.
+func (b *bucket) list(ctx context.Context, prefix string) (files []node.ArchivedFile, _ error) {
 	defer b.hangUpIfStuck(ctx)
-	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix})
-	for ; pages.HasMorePages(); noteProgress(ctx) {
-		page, err := pages.NextPage(ctx)
-		if refusal, ok := errors.AsType[smithy.APIError](err); ok &&
+	var last, token string
+	listed, tokens := map[string]bool{}, map[string]bool{}
+	for more := true; more; noteProgress(ctx) {
+		page, err := b.listPage(ctx, prefix, last, token)
+		if refusal, ok := errors.AsType[smithy.APIError](err); ok && len(tokens)+len(files) == 0 &&
 			(refusal.ErrorCode() == "AccessDenied" || refusal.ErrorCode() == "NotImplemented") {
 			return nil, fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
 		} else if err != nil {
 			return nil, err
 		}
+		before := len(files)
 		for _, object := range page.Contents {
-			if object.StorageClass == types.ObjectStorageClassIntelligentTiering {
+			if last = aws.ToString(object.Key); listed[last] {
+				continue
+			}
+			if listed[last] = true; object.StorageClass == types.ObjectStorageClassIntelligentTiering {
 				b.tiered.Store(true)
 			}
 			files = append(files, node.ArchivedFile{
-				Name: path.Base(aws.ToString(object.Key)), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
+				Name: path.Base(last), Size: aws.ToInt64(object.Size), Stored: aws.ToTime(object.LastModified),
 				Locked: slices.Contains(coldClasses, object.StorageClass),
 			})
 		}
+		token = aws.ToString(page.NextContinuationToken)
+		if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && token == "" && len(page.Contents) == 0 { // such as an empty body, or a proxy's own page
+			return nil, errors.New("the server's answer is no list of files")
+		}
+		more = aws.ToBool(page.IsTruncated) || (page.IsTruncated == nil && token != "")
+		if more && (tokens[token] || (token == "" && len(files) == before)) {
+			return nil, errors.New("the server cuts its list of files short, and does not give the rest")
+		} else if token != "" {
+			tokens[token] = true
+		}
 	}
 	return files, nil
+}
+
+// listPage goes on from a token. A server that has cut a page short and given none knows only the first version of the call, which
+// goes on from the last key.
+func (b *bucket) listPage(ctx context.Context, prefix, last, token string) (*s3.ListObjectsV2Output, error) {
+	ask := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix}
+	if token != "" {
+		ask.ContinuationToken = &token
+	} else if last != "" {
+		page, err := b.client.ListObjects(ctx, &s3.ListObjectsInput{Bucket: &b.name, Prefix: &prefix, Marker: &last})
+		if err != nil {
+			return nil, err
+		}
+		return &s3.ListObjectsV2Output{Name: page.Name, Contents: page.Contents, IsTruncated: page.IsTruncated}, nil
+	}
+	return b.client.ListObjectsV2(ctx, ask)
 }
 
 func (b *bucket) remove(ctx context.Context, name string) error {
