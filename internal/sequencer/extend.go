@@ -20,7 +20,8 @@ func Extend(cfg node.Config) (int, error) {
 	if err := ensureJournal(cfg); err != nil {
 		return 0, err
 	}
-	count, err := disklog.Extend(cfg, slotsDir, disklog.Extension{Fetch: true})
+	unordered := false
+	count, err := disklog.Extend(cfg, slotsDir, disklog.Extension{Fetch: true, Unordered: func() { unordered = true }})
 	if count == 0 {
 		return 0, err
 	}
@@ -28,7 +29,7 @@ func Extend(cfg node.Config) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	kept, err := f.sortOut(cfg)
+	kept, err := f.sortOut(cfg, unordered)
 	if err = errors.Join(err, f.close()); err != nil {
 		return 0, err
 	}
@@ -48,8 +49,9 @@ type pageCopy struct {
 type pageCopies []pageCopy
 
 // sortOut makes one log of the pages on the disk, and returns where the index must be cut. They lie in any order, since the
-// seat's disks have leapt, backfilled and repaired. Those may also have inherited a second log with the same keys.
-func (f *pageFile) sortOut(cfg node.Config) (kept pageNumber, _ error) {
+// seat's disks have leapt, backfilled and repaired. Those may also have inherited a second log with the same keys. The
+// later log is kept, unless the disks are unordered.
+func (f *pageFile) sortOut(cfg node.Config, unordered bool) (kept pageNumber, _ error) {
 	all, err := f.copies()
 	if err != nil {
 		return noPage, err
@@ -58,17 +60,25 @@ func (f *pageFile) sortOut(cfg node.Config) (kept pageNumber, _ error) {
 	if !forked {
 		return noPage, f.noteGap(all)
 	}
+	twoLogs := func(and string) error {
+		return fmt.Errorf("the archive has two logs with the same keys, as segments %d and %d show, and %s: "+
+			"use another seat's archive, or a copy of this one without the wrong log's files", a.at.Segment(), b.at.Segment(), and)
+	}
 	log := all.lastWritten()
-	if first := log[0].number; first > all[0].number {
-		return noPage, fmt.Errorf("the archive has two logs with the same keys, as segments %d and %d show, and the later one lacks slot %d: "+
-			"use another seat's archive, or a copy of this one without the wrong log's files", a.at.Segment(), b.at.Segment(), first.before())
+	if first := log[0].number; unordered {
+		return noPage, twoLogs("nothing says which is the later one")
+	} else if first > all[0].number {
+		return noPage, twoLogs(fmt.Sprint("the later one lacks slot ", first.before()))
 	}
 	return log[len(log)-1].number + 1, f.keepOnly(cfg, log)
 }
 
-// copies leaves out those that a recovery has given up.
-func (f *pageFile) copies() (all pageCopies, _ error) {
+// copies leaves out those that a recovery has given up. It fails if the node could not start from them.
+func (f *pageFile) copies() (all pageCopies, tooNew error) {
 	err := eachPage(f.log.Reader, disklog.Stretch{To: f.log.End()}, func(number pageNumber, at disklog.Position, records [][]byte) bool {
+		if tooNew = f.refuseNewerRules(records[1:]); tooNew != nil {
+			return false
+		}
 		var base ledger.State
 		var last wire.FinalBlock
 		if codec.Decode(records[0], &base) == nil && codec.Decode(records[pageSlots], storedSlot(&last)) == nil && !f.lost(records[pageSlots]) {
@@ -78,7 +88,23 @@ func (f *pageFile) copies() (all pageCopies, _ error) {
 		return true
 	})
 	slices.SortFunc(all, func(a, b pageCopy) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.at, b.at)) })
-	return all, err
+	return all, errors.Join(err, tooNew)
+}
+
+// refuseNewerRules looks for a switch to rules that this program does not know. It may be unable to decode the slots after that.
+func (f *pageFile) refuseNewerRules(slots [][]byte) error {
+	for _, record := range slots {
+		var slot wire.FinalBlock
+		if codec.Decode(record, storedSlot(&slot)) != nil {
+			return nil
+		}
+		for _, signed := range slot.Block.Body.Changes {
+			if rules := signed.Change.Rules; rules > f.n.Program().Knows && !f.lost(record) {
+				return fmt.Errorf("the archived log switches to version %d of the rules in slot %d, and %w", rules, slot.Block.Header.Slot, wire.ErrNewerRules)
+			}
+		}
+	}
+	return nil
 }
 
 // fork finds two that cannot be of one log.

@@ -159,3 +159,40 @@ func TestSequencersThatHaveOnlyTheirArchivesVoteInTheEraThatSeatsThem(t *testing
 	c.awaitReady()
 	require.EqualValues(t, len(lost), c.signers(lost...))
 }
+
+// recopied is an archive without notes, as release 0.5.0 left it, whose files were copied newest first.
+type recopied struct{ *sim.Archive }
+
+func (a recopied) List(prefix string) ([]node.ArchivedFile, error) {
+	files, err := a.Archive.List(prefix)
+	for i := range files {
+		files[i].Stored = sim.Epoch.Add(-files[i].Stored.Sub(sim.Epoch))
+	}
+	return slices.DeleteFunc(files, func(file node.ArchivedFile) bool { return strings.Contains(file.Name, ".after-") }), err
+}
+
+// beginAgain gives a node an empty disk while its archive is down, so that it numbers its files from 1 again.
+func (c *cluster) beginAgain(n *sim.Node, archive *sim.Archive) {
+	archive.Down = true
+	c.empty(n)
+	c.gateway.sending = true
+	c.Run(9 * time.Second)
+	archive.Down = false
+	c.order(9 * time.Second)
+	n.Wipe()
+	n.Archiving.Archive = recopied{archive}
+}
+
+func TestARestoreFromACopiedArchiveWithoutNotesLacksNoDisksSlots(t *testing.T) {
+	c, all := archiving(t)
+	c.beginAgain(c.sequencers[0], all[0])
+	c.requireRestoredWhole(c.sequencers[0])
+}
+
+func TestARestoreRefusesTwoLogsThatNoNoteOrders(t *testing.T) {
+	c, all := archiving(t)
+	victim := c.sequencers[0]
+	inheritAnotherLog(t, victim, all[0], 4*time.Second)
+	c.beginAgain(victim, all[0])
+	require.ErrorContains(t, c.extend(victim), "nothing says which is the later one")
+}

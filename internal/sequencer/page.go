@@ -106,7 +106,7 @@ func storedSlot(f *wire.FinalBlock) codec.Func {
 func openPageFile(cfg node.Config, registry *registryFile, kept pageNumber) (*pageFile, pageNumber, error) {
 	dir := cfg.FS.PathJoin(cfg.Dir, slotsDir)
 	indexPath := cfg.FS.PathJoin(dir, indexName)
-	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{NoGuessing: true, Renumbering: func() error {
+	log, err := disklog.OpenArchived(cfg, slotsDir, disklog.Options{NoGuessing: true, Copied: true, Renumbering: func() error {
 		return errors.Join(cfg.FS.RemoveAll(indexPath), durable.SyncDir(cfg.FS, dir))
 	}})
 	if err != nil {

@@ -35,7 +35,10 @@ type scrubber struct {
 
 func newScrubber(cfg node.Config, store *store, repairer *repairer, room *disklog.Room) *scrubber {
 	s := &scrubber{cfg: cfg, store: store, repairer: repairer}
-	store.takeUp(func() { s.archiver = disklog.NewArchiver(cfg, store.file.log, room, s) })
+	store.takeUp(func() {
+		s.archiver = disklog.NewArchiver(cfg, store.file.log, room, s)
+		store.onSynced = (&packPace{archiver: s.archiver, rangeSlots: cfg.Archiving.Packing.Range()}).follow
+	})
 	if cfg.Archiving.Archive == nil { // or else the archiver tells of segments that are nowhere
 		next := disklog.Segment(1)
 		for _, segment := range store.file.log.Segments() {

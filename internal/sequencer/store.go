@@ -35,6 +35,7 @@ type store struct {
 	onLeap    func()
 	onWritten func(wire.View)
 	onDamage  func(pageNumber)
+	onSynced  func([]*page) // hears of pages while all of the log is durable
 
 	last  *ledger.Entry // nil at genesis
 	state *ledger.State
@@ -234,6 +235,7 @@ func (s *store) write() {
 		}
 		s.stall.End()
 		s.writing, s.unwritten = false, slices.Delete(s.unwritten, 0, len(pages))
+		s.onSynced(pages)
 		for i, p := range pages {
 			if p.number()+1 >= s.pages {
 				s.pages, s.newest = p.number()+1, positions[i]

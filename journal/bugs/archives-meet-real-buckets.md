@@ -12,4 +12,4 @@
 
 **Cost.** A run's first move lists the archive a few times, to learn whether another disk has come further.
 
-**What remains.** Files of earlier releases, and those that were archived while lists failed, have no note, and still go by their times.
+**What remains.** Files of earlier releases, and those that were archived while lists failed, have no note. [A restore takes them all](restore-trusts-times-and-paths.md).

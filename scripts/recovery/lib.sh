@@ -80,10 +80,11 @@ recover() {
 	"$H" recover "$@" > plan 2>&1 && "$H" recover "$@" $(tail -1 plan | grep -o -- '--lose-after [0-9]*') --key ana > recovered 2>&1 ||
 		{ wrong "the recovery was refused:"; cat plan recovered 2> /dev/null; false; }
 }
-# give_archive FOLDER NODE...
+# give_archive FOLDER NODE...: with PRODUCTION=1 the table names only the place, as in the manual. Otherwise data leaves the disks at once,
+# as it does there after 16 GiB.
 give_archive() {
-	local n; mkdir -p "$1"
-	for n in "${@:2}"; do printf '\n[archive]\nfolder = "%s"\nkeep = "0"\nsegment = "64KiB"\n' "$T/$1" >> "net/nodes/$n/node.toml"; done
+	local n sizes='keep = "0"\nsegment = "64KiB"\n'; mkdir -p "$1"; [ -z "${PRODUCTION:-}" ] || sizes=
+	for n in "${@:2}"; do printf '\n[archive]\nfolder = "%s"\n%b' "$T/$1" "$sizes" >> "net/nodes/$n/node.toml"; done
 }
 setting() { sed -n "s/^$2 = ['\"]\(.*\)['\"]/\1/p" "net/nodes/$1/node.toml"; }
 start() {
@@ -122,6 +123,9 @@ successor() { "$H" keygen "net/nodes/$1" --address "127.0.0.1:$2" --genesis net/
 audit_shows() { "$H" audit > said 2>&1 && grep -q "$1" said || wrong "the audit fails, or lacks \"$1\": $(brief 600 < said)"; }
 # packed SLOT: the log has ordered a pack of it.
 packed() { [ "$(metric storage-0 packs_slot)" -ge "$1" ]; }
+# pack_all: goes on paying until the log has ordered a pack of all that it has now.
+pack_all() { within 240 pays_until_packed "$(slot)" || die "the slots were not packed"; }
+pays_until_packed() { packed "$1" || { pay 100 2 filler; false; }; }
 # release_shards: goes on paying until storage has deleted every segment of shards that it has now.
 release_shards() { within 240 all_gone net/nodes/storage-*/data/shards/*.log || die "the shards were not released"; }
 all_gone() { local file; pay 100 2 filler; for file in "$@"; do [ ! -e "$file" ] || return 1; done; }

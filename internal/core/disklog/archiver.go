@@ -47,6 +47,7 @@ type Archiver struct {
 	failed    Segment // the last that did; the next try takes a later one, so that one bad file stops no others
 	rest      time.Duration
 	restUntil time.Time
+	copies    copies
 	scrub     *scrub // nil without an archive
 	crowding  crowding
 	marking   sync.Mutex // moves run side by side, and each may write a mark
@@ -66,7 +67,7 @@ func OpenArchived(cfg node.Config, name string, opts Options) (*Log, error) {
 
 // NewArchiver starts one, which does nothing if the log has no archive.
 func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
-	a := &Archiver{cfg: cfg, log: log, room: room, owner: owner}
+	a := &Archiver{cfg: cfg, log: log, room: room, owner: owner, copies: copies{sealed: map[Segment]bool{}}}
 	if log.segments.archive == nil {
 		return a
 	}
@@ -112,6 +113,7 @@ func (a *Archiver) UnreadDays() uint32 {
 func (a *Archiver) Moving(segment Segment) bool { return slices.Contains(a.moving, segment) }
 
 func (a *Archiver) startMoves() {
+	defer a.startCopy()
 	all, keep := a.log.Segments(), 1 // the last is not sealed
 	if !a.room.tight {
 		keep += int(a.cfg.Archiving.KeepBytes / int64(a.log.opts.SegmentBytes))
@@ -123,7 +125,7 @@ func (a *Archiver) startMoves() {
 	}
 	next := slices.Index(due, a.failed) + 1
 	for _, segment := range slices.Concat(due[next:], due[:next]) {
-		if len(a.moving) == maxMoves || a.crowding == shutOut || a.cfg.Now().Before(a.restUntil) {
+		if len(a.moving) >= maxMoves || a.crowding == shutOut || a.cfg.Now().Before(a.restUntil) {
 			return
 		}
 		if !a.Moving(segment) && a.owner.Movable(segment) {

@@ -63,6 +63,9 @@ func (a withoutEras) List(prefix string) ([]node.ArchivedFile, error) {
 	files, err := a.Archive.List(prefix)
 	return slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
 		n, _ := parseName(file.Name)
+		if p, ok := parsePiece(file.Name); ok {
+			n = p.segmentName
+		}
 		return slices.ContainsFunc(a.names, func(name sig.Hash) bool { return n.era == tagOf(name) })
 	}), err
 }
@@ -79,10 +82,15 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 		return err
 	}
 	defer s.close()
-	found := s.likeliest(slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
+	ofOtherEra := func(file node.ArchivedFile) bool {
 		n, ok := parseName(file.Name)
 		return ok && n.era != opts.eras.present()
-	}))
+	}
+	files = slices.DeleteFunc(files, ofOtherEra)
+	if files, err = s.withPieces(files, highestOf(files)); err != nil {
+		return err
+	}
+	found := s.likeliest(slices.DeleteFunc(files, ofOtherEra))
 	if len(found) == 0 {
 		return nil
 	}
@@ -92,13 +100,15 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 
 // Extension says how Extend treats the later segments.
 type Extension struct {
-	// Fetch copies them to the disk. Otherwise they are only entered in the catalog.
+	// Fetch copies them to the disk, also those of which there are only pieces. Otherwise they are only entered in the catalog.
 	Fetch bool
 	// Twins also takes the files whose numbers other disks of the seat have used again, by copies under new numbers in the archive.
 	Twins bool
 	// Seal is for an owner that drops segments, so that the archive may rightly lack the rest of the backup's last one. That one is
 	// then ended where it is. Otherwise it would end in damage.
 	Seal bool
+	// Unordered is called if Fetch takes files of several disks, and nothing says which disk came last.
+	Unordered func()
 	// Before is called ahead of the first change.
 	Before func() error
 }
@@ -113,7 +123,7 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 		return 0, err
 	}
 	defer s.close()
-	later, err := s.later(how.Twins, loadReported(cfg, s.dir))
+	later, err := s.later(how, loadReported(cfg, s.dir))
 	if err == nil && len(later) > 0 && how.Before != nil {
 		err = how.Before()
 	}
@@ -126,8 +136,8 @@ func Extend(cfg node.Config, name string, how Extension) (int, error) {
 	for _, segment := range slices.Sorted(maps.Keys(later)) {
 		if how.Fetch {
 			err = s.fetch(segment, later[segment])
-		} else if err = s.catalog.set(segment, later[segment]); err == nil {
-			err = s.remove(segment, later[segment])
+		} else if err = s.catalog.set(segment, later[segment].listing); err == nil {
+			err = s.remove(segment, later[segment].listing)
 		}
 		if err != nil {
 			return 0, err
@@ -149,36 +159,58 @@ func (s *segments) sealAsItIs(segment Segment) error {
 }
 
 // later finds the archive's files past the log's end: a longer copy of its last segment, and those that follow it.
-func (s *segments) later(twins bool, damaged *reported) (map[Segment]listing, error) {
+func (s *segments) later(how Extension, damaged *reported) (map[Segment]Twin, error) {
 	files, err := s.archive.List(s.fs.PathBase(s.dir) + "/0")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
+	}
+	last, hollow := Segment(s.newest.Load()), s.refuseHollow(files, damaged)
+	if how.Fetch {
+		if files, err = s.withPieces(files, last); err != nil {
+			return nil, err
+		}
 	}
 	for _, file := range files {
 		if n, ok := parseName(file.Name); ok && s.catalog.eras.rank(n.era) < 0 {
 			return nil, fmt.Errorf("%w, such as %s", ErrUnknownEra, file.Name)
 		}
 	}
-	if err := s.refuseHollow(files, damaged); err != nil {
-		return nil, err
+	if hollow != nil {
+		return nil, hollow
 	}
-	last := Segment(s.newest.Load())
 	own, ownSize := s.identityOf(last), int64(0)
 	if s.has(last) {
 		if ownSize, err = s.fileSize(segmentName{last, own}); err != nil {
 			return nil, err
 		}
 	}
+	all := slices.Clone(files)
 	files = slices.DeleteFunc(files, func(file node.ArchivedFile) bool {
 		n, ok := parseName(file.Name)
 		return ok && (n.segment < last || (n.segment == last && (!s.has(last) || n.salt != own.salt || file.Size <= ownSize)))
 	})
-	found := map[Segment]listing{}
+	found := map[Segment]Twin{}
 	for segment, m := range s.likeliest(files) {
-		found[segment] = m.listing
+		found[segment] = Twin{segment, m.listing}
 	}
-	if twins {
+	if how.Twins {
 		return found, s.copyTwins(files, found)
+	} else if !how.Fetch {
+		return found, nil
+	}
+	taken := map[Segment]identity{}
+	if s.has(last) {
+		taken[last] = own
+	}
+	for segment, file := range found {
+		taken[segment] = file.identity
+	}
+	rivals, unordered := s.rivalsOf(taken, all)
+	for i, rival := range rivals {
+		found[max(last, highestOf(files))+1+Segment(i)] = rival
+	}
+	if unordered && how.Unordered != nil {
+		how.Unordered()
 	}
 	return found, nil
 }
@@ -203,14 +235,14 @@ func (s *segments) refuseHollow(files []node.ArchivedFile, damaged *reported) er
 	return nil
 }
 
-// fetch copies an archived segment to the disk, in place of any shorter copy there.
-func (s *segments) fetch(segment Segment, l listing) error {
+// fetch copies an archived file to the disk as a segment, in place of any shorter copy there. No checksum depends on its number.
+func (s *segments) fetch(segment Segment, l Twin) error {
 	id := l.identity
 	if s.has(segment) {
 		id = s.identityOf(segment)
 	}
 	return durable.Replace(s.fs, s.path(segment, id), func(file vfs.File) error {
-		whole := io.NewSectionReader(s.copyOf(segment, l.identity), 0, l.size)
+		whole := io.NewSectionReader(s.copyOf(l.segment, l.identity), 0, l.size)
 		_, err := io.CopyBuffer(struct{ io.Writer }{file}, whole, make([]byte, archiveStepBytes)) // in few requests
 		return err
 	})

@@ -70,6 +70,8 @@ type Options struct {
 	// disks have used its number in one era. KeptErasOnly is for an owner whose records do not name their era, and passes
 	// over the files of each era that has lost slots.
 	NoGuessing, KeptErasOnly bool
+	// Copied has segments copied to the archive long before they leave the disk, for a restore (copies.go).
+	Copied bool
 	// Beside is another log in the same archive. Its files show that the archive answers while none of this log's does.
 	Beside *Log
 

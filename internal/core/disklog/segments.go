@@ -25,6 +25,7 @@ type segments struct {
 	dir string
 
 	archive     *metered  // or nil
+	copied      bool      // as in Options
 	beside      *segments // of Options.Beside, or nil
 	catalog     catalog
 	searches    searches
@@ -56,7 +57,7 @@ func openSegments(fs vfs.FS, dir string, opts Options) (s *segments, twins []seg
 	if err := durable.MkdirAll(fs, dir, 0o700); err != nil {
 		return nil, nil, err
 	}
-	s = &segments{fs: fs, dir: dir, archive: opts.archive, onDisk: map[Segment]identity{}}
+	s = &segments{fs: fs, dir: dir, archive: opts.archive, copied: opts.Copied, onDisk: map[Segment]identity{}}
 	s.catalog.eras, s.searches.noGuessing, s.searches.keptErasOnly = opts.eras, opts.NoGuessing, opts.KeptErasOnly
 	if opts.Beside != nil {
 		s.beside = opts.Beside.segments

@@ -14,7 +14,7 @@ import (
 
 // copyTwins adds to the chosen files each other one that has records of its own. A name holds its segment's number, so
 // such a file is copied in the archive to a number past all others. A later call finds that copy, and makes no second.
-func (s *segments) copyTwins(files []node.ArchivedFile, chosen map[Segment]listing) error {
+func (s *segments) copyTwins(files []node.ArchivedFile, chosen map[Segment]Twin) error {
 	origin := func(id identity) identity { return identity{salt: id.salt, version: id.version, era: id.era} }
 	var last Segment
 	covered := map[identity]int64{} // the length of each segment's longest copy
@@ -36,7 +36,7 @@ func (s *segments) copyTwins(files []node.ArchivedFile, chosen map[Segment]listi
 		if err != nil {
 			return fmt.Errorf("copying %s, whose number another file of the archive has: %w", file.Name, err)
 		}
-		chosen[last], covered[origin(n.identity)] = listing{n.identity, file.Size}, file.Size
+		chosen[last], covered[origin(n.identity)] = Twin{last, listing{n.identity, file.Size}}, file.Size
 	}
 	return nil
 }
@@ -83,7 +83,7 @@ func (s *segments) readApart(segment Segment, l listing, read func(*Log) error) 
 		return err
 	}
 	defer apart.close()
-	if err := apart.fetch(segment, l); err != nil {
+	if err := apart.fetch(segment, Twin{segment, l}); err != nil {
 		return err
 	}
 	log, err := Open(memory, dir, Options{})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -68,6 +69,12 @@ type Packing struct {
 	RangeSlots wire.Slot
 	Patience   time.Duration
 }
+
+// RangeSlots make a pack. They take about 8 s at the peak, and 4 minutes in an idle log.
+const RangeSlots = 1024
+
+// Range is the length of a pack. Sequencers archive their slots at the same pace.
+func (p Packing) Range() wire.Slot { return cmp.Or(p.RangeSlots, RangeSlots) }
 
 // DraftsDir is the folder in a storage node's Dir for the packs that it is working on. No start needs it, and no backup has it.
 const DraftsDir = "drafts"

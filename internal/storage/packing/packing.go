@@ -39,9 +39,7 @@ const (
 	// TickEvery is how often the host calls Tick. The core counts ticks, and reads no clock.
 	TickEvery      = 250 * time.Millisecond
 	ticksPerSecond = int(time.Second / TickEvery)
-	// RangeSlots make a pack. They take about 8 s at the peak, and 4 minutes in an idle log.
-	RangeSlots    = 1024
-	usualPatience = 2 * time.Minute
+	usualPatience  = 2 * time.Minute
 	// restTicks lie between two tries of what has failed.
 	restTicks = ticksPerSecond
 )
@@ -101,7 +99,7 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 	pace := cfg.Archiving.Packing
 	c := &Core{
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
-		rangeSlots: cmp.Or(pace.RangeSlots, RangeSlots), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
+		rangeSlots: pace.Range(), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
 		catalog: catalog{told: map[uint8][]wire.CatalogEntry{}}, chunks: newChunks(cfg), reads: newReads(),
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)

@@ -12,10 +12,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/process/archive"
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/storage/packing"
 	"harborline.example/harborline/internal/testing/bench/proc"
 	"harborline.example/harborline/internal/testing/bench/record"
 	"harborline.example/harborline/internal/testing/bench/result"
@@ -76,7 +76,7 @@ func (l *localRun) awaitPacks(ctx context.Context) (wire.Slot, error) {
 		if err != nil {
 			return 0, fmt.Errorf("waiting for the last packs: %w", err)
 		}
-		if packed, err := proc.Gauge(ctx, admin, "harborline_packs_slot"); err == nil && head-packed < packing.RangeSlots {
+		if packed, err := proc.Gauge(ctx, admin, "harborline_packs_slot"); err == nil && head-packed < node.RangeSlots {
 			return wire.Slot(packed), nil
 		}
 	}

@@ -94,6 +94,8 @@ func restoreCommand() *cobra.Command {
 			err = fmt.Errorf("%w\nName the one to keep with --era, for every node. Restore anew any that is in the other by now", err)
 		} else if (errors.Is(err, disklog.ErrUnreachable) || errors.Is(err, disklog.ErrHollow)) && seat == "" {
 			err = fmt.Errorf("%w\nRun this again once the archive is there. If it is gone for good, add --no-archive", err)
+		} else if errors.Is(err, wire.ErrNewerRules) && seat == "" {
+			err = fmt.Errorf("%w\nTo go back to this release, and lose all work since the backup, add --no-archive", err)
 		} else if errors.Is(err, disklog.ErrUnknownEra) {
 			err = fmt.Errorf("%w\nCopy a file %s from after that recovery into the node's folder, and run this again", err, wire.RegistryFile)
 		}

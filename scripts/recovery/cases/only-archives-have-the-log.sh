@@ -1,10 +1,8 @@
 # All sequencers' machines are gone for good, with their keys, and there is no backup. One sequencer's archive is left.
 # Right: new sequencers go on from there, with every payment in its slots. CONTROL=1 only restarts the sequencers.
-LIFETIME=60
+LIFETIME=60 PRODUCTION=1
 make_net 4 4; give_archive archive sequencer-2; boot; pay 50 4 record
-wanted=$(($(find archive -name '*.log' | wc -l) + 3))
-archived() { pay 50 2 filler; [ "$(find archive -name '*.log' | wc -l)" -ge $wanted ]; }
-within 90 archived || die "the slots were not archived"
+pack_all
 stop KILL $SEQUENCERS
 if [ -n "$CONTROL" ]; then start $SEQUENCERS; else
 	rm -r net/nodes/sequencer-*
