@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -29,10 +31,14 @@ func (n *Node) listUnheld(ask *wire.AskUnheld, answer func(wire.Message)) {
 		}
 		return nil
 	}, func(err error) {
-		if n.listingDebts = false; err != nil {
-			answer(nil)
-		} else {
-			answer(list)
-		}
+		// The lost log may have made a pack of the block. The recovery reads that next, so the node must know of it.
+		slot := min(mayOrder.After, math.MaxInt64) + 1
+		n.packs.Striped(spans.Set[wire.Slot]{spans.Of(slot-1, slot)}, func(_ []wire.Pack, stripesErr error) {
+			if n.listingDebts = false; err != nil || stripesErr != nil {
+				answer(nil)
+			} else {
+				answer(list)
+			}
+		})
 	})
 }

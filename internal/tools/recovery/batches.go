@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -101,6 +103,13 @@ type debts struct {
 	striped pack.Shelves
 }
 
+// batchesOf lists those of a slot that some node lacks, in a fixed order.
+func (d debts) batchesOf(slot wire.Slot) []wire.LostBatch {
+	all := slices.DeleteFunc(slices.Collect(maps.Keys(d.seats)), func(b wire.LostBatch) bool { return b.Slot != slot })
+	slices.SortFunc(all, func(a, b wire.LostBatch) int { return bytes.Compare(a.Root[:], b.Root[:]) })
+	return all
+}
+
 // askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many.
 func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 	const maxLists = 32
@@ -130,10 +139,15 @@ func (s *Survey) anySilentIn(group uint8) bool {
 	return len(s.silent(n, n.Group(group).Nodes, new(wire.Era))) > 0
 }
 
+// weighStripes is pack.Shelves.Weigh for a batch of a slot.
+func (s *Survey) weighStripes(told debts, slot wire.Slot, lacks func(seat uint8) bool) (readers []wire.NodeID, awaited bool) {
+	untold := slices.DeleteFunc(slices.Clone(s.End.Network.Group(told.group).Nodes), func(id wire.NodeID) bool { return lacks(id.Index) })
+	return told.striped.Weigh(slot, told.group, untold, s.anySilentIn(told.group))
+}
+
 // awaitsStripes reports whether the nodes that do not answer may have what a pack with a batch of a slot lacks.
 func (s *Survey) awaitsStripes(told debts, slot wire.Slot, lacks func(seat uint8) bool) bool {
-	untold := slices.DeleteFunc(slices.Clone(s.End.Network.Group(told.group).Nodes), func(id wire.NodeID) bool { return lacks(id.Index) })
-	_, awaited := told.striped.Weigh(slot, told.group, untold, s.anySilentIn(told.group))
+	_, awaited := s.weighStripes(told, slot, lacks)
 	return awaited
 }
 

@@ -151,7 +151,10 @@ func (s *Survey) Retired(p *Plan) (seats []wire.NodeID) {
 // beyondChanges reports whether a running log needs a recovery all the same.
 func (s *Survey) beyondChanges(n *wire.Network) bool {
 	for group := range n.GroupCount() {
-		if c := n.Group(group); len(s.silent(n, c.Nodes, new(wire.Era))) > c.Absent && n.EverUsed(group) {
+		// A replacement needs a quorum that has all its past. Nodes that lack stripes may never get them without the silent ones' seats.
+		c := n.Group(group)
+		unfit := slices.DeleteFunc(slices.Clone(c.Nodes), func(id wire.NodeID) bool { return s.Of(n, id) != nil && !s.Of(n, id).Lacks })
+		if len(unfit) > c.Absent && len(s.silent(n, c.Nodes, new(wire.Era))) > 0 && n.EverUsed(group) {
 			return true
 		}
 	}

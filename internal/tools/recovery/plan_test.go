@@ -165,6 +165,17 @@ func TestARunningLogIsRecoveredOnlyIfNoChangeCanMendIt(t *testing.T) {
 	require.Zero(t, s.asked)
 }
 
+func TestDeadNodesAreReplacedByARecoveryIfTooManyOthersLackTheirPast(t *testing.T) {
+	s := newStage(t)
+	s.onWait = func() { s.each(wire.RoleSequencer, 0, 7, func(l *wire.LogState) { s.hold(l, l.Slot+1) }) }
+	s.each(wire.RoleStorage, 1, 6, func(l *wire.LogState) { l.Lacks = true })
+	_, err := s.survey().Plan(recovery.Wishes{})
+	require.ErrorIs(t, err, recovery.ErrNeedless, "no seat needs another node")
+
+	p := s.plan(recovery.Wishes{Seats: s.lose(wire.RoleStorage, 0, 1)})
+	require.True(t, p.Era.Lossless)
+}
+
 func TestSequencersThatStartOneByOneDoNotPassForARunningLog(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		s, started := newStage(t), 4

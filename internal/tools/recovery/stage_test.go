@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -32,6 +33,9 @@ type stage struct {
 	unheld  int                  // so many of the first storage nodes lack its batches
 	stripes int                  // so many of the last storage nodes have a stripe of a pack of all slots, which has no certificate
 	waived  []wire.LostSpan      // were given up, and storage still lacks them
+
+	otherLog, rotten bool              // that pack has other batches, or cannot be read
+	reading          wire.StorageCause // unless zero, the answer of a node that can read it
 
 	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
 	busy  wire.Time                   // until when they are about to save another
@@ -169,6 +173,8 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 			if int(node.ID.Index) < s.unheld {
 				answers[i] = &wire.Unheld{Roots: q.Roots}
 			}
+		case *wire.AskShards:
+			answers[i] = &wire.Shards{Answers: slices.Repeat([]wire.ShardAnswer{s.readPack(node)}, len(q.Sections))}
 		case *wire.AskRenounce:
 			signature := sim.Key(node.ID).Sign(q.Era.RenunciationDigest(s.network))
 			answers[i] = &wire.Renounced{Endorsement: wire.Endorsement{Index: node.ID.Index, Signature: signature}}
@@ -178,6 +184,23 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 		}
 	}
 	return answers
+}
+
+// readPack is what a storage node finds of a section that it has no shard of.
+func (s *stage) readPack(reader recovery.Node) (a wire.ShardAnswer) {
+	all := s.network.Storage().Nodes
+	if int(reader.ID.Index) < len(all)-s.stripes || s.otherLog {
+		return wire.ShardAnswer{Cause: wire.StorageNotFound}
+	} else if s.stripes >= 7 && !s.rotten {
+		return wire.ShardAnswer{Cause: cmp.Or(s.reading, wire.StoragePacked)}
+	}
+	for _, id := range all {
+		if s.nodes[s.network.Member(id)] == nil {
+			a.Shards = append(a.Shards, wire.IndexedShard{Index: id.Index})
+		}
+	}
+	a.Cause = wire.StorageUnreadable
+	return a
 }
 
 func (s *stage) Introduce(to []recovery.Node, n *wire.Network) {

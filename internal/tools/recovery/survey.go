@@ -125,7 +125,7 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 				grown++
 			}
 		}
-		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before)
+		s.Runs, s.Unsettled = grown >= growingLooks && quiet < standingLooks, s.catchingUp(before) || s.readsPacks(nodes)
 	}
 	if !s.Unsettled {
 		saved := newSavedStates(s, nodes)

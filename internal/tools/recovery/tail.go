@@ -24,7 +24,7 @@ func (s *Survey) stuckInTail(nodes Nodes, saved *savedStates) (stuck []Stuck) {
 	return stuck
 }
 
-// lostBatches counts a storage node that does not answer as having its shards.
+// lostBatches counts a storage node that does not answer as having its shards, and its stripe of any pack.
 func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire.BatchHeader) {
 	batches, ask := s.batchesOf(nodes, block), &wire.AskUnheld{Slot: block.Slot}
 	if len(batches) == 0 {
@@ -44,7 +44,16 @@ func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire
 				others.Add(asked[j].ID.Index)
 			}
 		}
-		if s.isLost(batches[i].Header.Coding, func(seat uint8) bool { return lacking.Has(seat) && !others.Has(seat) }) {
+		if !s.isLost(batches[i].Header.Coding, func(seat uint8) bool { return lacking.Has(seat) && !others.Has(seat) }) {
+			continue
+		}
+		var sections []wire.SectionName
+		for _, section := range batches[i].Header.Sections {
+			sections = append(sections, wire.SectionName{Slot: block.Slot, Batch: root, Chain: section.Chain})
+		}
+		group := s.End.Network.Group(batches[i].Header.Coding.Group).Nodes
+		readers := slices.DeleteFunc(slices.Clone(asked), func(v Node) bool { return !lacking.Has(v.ID.Index) || !slices.Contains(group, v.ID) })
+		if read := readPacks(nodes, readers, sections); !read.possible && !read.unheard {
 			lost = append(lost, &batches[i].Header)
 		}
 	}
