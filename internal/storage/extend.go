@@ -17,6 +17,9 @@ import (
 // restoredMark is a file that says that the operator has given the node its archive, whoever held the seat.
 const restoredMark = "restored-from-archive"
 
+// StripesDir is the folder of a node's data that has the stripes which are not in an archive.
+const StripesDir = packing.ShelfDir
+
 // Extend gives the data of a storage node that is not running the shards that its archive has past their end, and
 // returns the number of those segments. They stay in the archive, and the next start makes a new index. It finds the later stripes by itself.
 func Extend(cfg node.Config) (int, error) {

@@ -13,6 +13,9 @@ import (
 	"harborline.example/harborline/internal/base/sig"
 )
 
+// PlaceForm numbers the way in which PlaceOf names a folder. The first had only its path, which containers share.
+const PlaceForm = 2
+
 // PlaceOf names a folder of this system until it boots again, so that no clone of the machine has the same. It names the folder
 // by where that lies on its file system, since containers mount different folders at one path. A folder that is deleted or made
 // anew keeps its place. The result is zero if the system does not tell.

@@ -27,7 +27,8 @@ import (
 // settle every byte, so a name never gets other bytes, and a successor's file is the same as its predecessor's.
 
 const (
-	shelfDir    = "packs"
+	// ShelfDir has the stripes, in a node's data and in its archive.
+	ShelfDir    = "packs"
 	headerBytes = 128
 	// A folder has the packs that begin in folderSlots, which are about as many as one answer of a bucket lists.
 	folderSlots = 1 << 20
@@ -81,7 +82,7 @@ func (s shelf) requireArchive() error {
 }
 
 func folderOf(slot wire.Slot) string {
-	return fmt.Sprintf("%s/%08x", shelfDir, uint64((slot-1)/folderSlots))
+	return fmt.Sprintf("%s/%08x", ShelfDir, uint64((slot-1)/folderSlots))
 }
 
 const nameFormat = "%016x-%016x-"
@@ -158,13 +159,13 @@ func (s shelf) upload(name string, content *io.SectionReader) error {
 
 // anyOnDisk returns a pack whose stripe is on the disk, and sound. It returns nil if there is none.
 func (s shelf) anyOnDisk() (*wire.Pack, error) {
-	folders, err := s.fs.List(s.onDisk(shelfDir))
+	folders, err := s.fs.List(s.onDisk(ShelfDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	s.archive = nil
 	for _, folder := range slices.Sorted(slices.Values(folders)) {
-		for p, err := range s.packsIn(path.Join(shelfDir, folder), func(spans.Span[wire.Slot]) bool { return true }) {
+		for p, err := range s.packsIn(path.Join(ShelfDir, folder), func(spans.Span[wire.Slot]) bool { return true }) {
 			if err != nil {
 				return nil, err
 			} else if s.readBack(&p, pace{}) == nil {

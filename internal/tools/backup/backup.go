@@ -27,6 +27,7 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/storage"
 )
 
 // unfinishedSuffix ends a backup's name until all of it is durable.
@@ -95,7 +96,7 @@ func Take(ctx context.Context, dir, to string) (copied []Copied, err error) {
 		m, err := copyPart(f.Dir, f.Name())
 		if err == nil {
 			if layout.InUse(f.Dir) {
-				m.Place = layout.PlaceOf(f.Dir)
+				m.Place, m.PlaceForm = layout.PlaceOf(f.Dir), layout.PlaceForm
 			}
 			m.Unproven = stores && (!wasWhole || !layout.IsWhole(f.Dir))
 			err = m.write(filepath.Join(draft, below(dir, f.Dir)))
@@ -199,7 +200,8 @@ func (m *manifest) copyInParts(ctx context.Context, from, to string, skip func(p
 
 // copyFolder copies a folder as it is at one moment, and enters its files in the manifest.
 func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(path string) bool) error {
-	s, err := takeSnapshot(ctx, from, skip)
+	stripes := filepath.Join(layout.DataDir(from), storage.StripesDir)
+	s, err := takeSnapshot(ctx, from, func(path string) bool { return path == stripes || skip(path) })
 	if err != nil {
 		return err
 	}
@@ -216,7 +218,8 @@ func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(pa
 			return err
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.files)) {
+	copyHeld := func(name string) (err error) {
+		defer s.release(name) // so that the node's disk gets back the room of a file that it has deleted
 		held := s.files[name]
 		size := held.info.Size()
 		if disklog.IsSegment(path.Base(name)) {
@@ -225,10 +228,19 @@ func (m *manifest) copyFolder(ctx context.Context, from, to string, skip func(pa
 		if err == nil {
 			m.Files[name], err = w.write(name, held.info.Mode().Perm(), io.NewSectionReader(held, 0, size))
 		}
-		if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.files)) {
+		if err := copyHeld(name); err != nil {
 			return err
 		}
-		s.release(name) // so that the node's disk gets back the room of a file that it has deleted
+	}
+	// Stripes may be more than can be open at once. They need no snapshot: one never changes, it is there before the index counts
+	// on it, and it leaves only for the archive.
+	if !skip(stripes) {
+		if err := s.holdInTurn(filepath.ToSlash(below(from, stripes)), copyHeld); err != nil {
+			return err
+		}
 	}
 	return w.sync()
 }

@@ -100,6 +100,8 @@ func (r *restore) refuseForeign(cfg node.Config, latest *wire.Network) error {
 		return nil
 	} else if r.from == "" {
 		place = layout.PlaceOf(r.dir)
+	} else if r.PlaceForm != layout.PlaceForm && place != layout.PlaceOf(r.dir) {
+		place = sig.Hash{} // which no node notes: another container's may have had the same
 	}
 	if entered, err := layout.NotedEntry(cfg.Archiving.Archive, latest.Era(), place); err != nil {
 		return fmt.Errorf("%w: %w", disklog.ErrUnreachable, err)

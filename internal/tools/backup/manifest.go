@@ -32,6 +32,8 @@ type manifest struct {
 	Owner   string    `json:"owner"` // the user whose folder it was
 	// Place is where the node ran. It is zero for a folder that did not run, which may have been a copy itself.
 	Place sig.Hash `json:"place,omitzero"`
+	// PlaceForm is layout.PlaceForm, unless an earlier release has taken the backup. Its Place may then be that of other folders too.
+	PlaceForm int `json:"place_form,omitempty"`
 	// Unproven says that the node had not marked its data as whole.
 	Unproven bool `json:"unproven,omitempty"`
 	// Parts are the nodes' folders in a network's, each of which has a manifest of its own.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,20 @@ func (s *snapshot) look() (changed bool, err error) {
 		}
 	}
 	return changed, err
+}
+
+// holdInTurn holds each file of a folder that the snapshot has skipped, and has it used before it holds the next.
+func (s *snapshot) holdInTurn(folder string, use func(name string) error) error {
+	var failure error // which the walk would pass over if it named a missing file
+	err := s.walk(folder, func(name string, _ fs.FileInfo) error {
+		if err := s.hold(name); err != nil {
+			return err
+		} else if failure = use(name); failure != nil {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return cmp.Or(failure, err)
 }
 
 // sizeMatters is false for a segment, which grows all the time, and which its node takes at any later length too.

@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -62,6 +64,22 @@ func TestAnOlderBackupEntersUnaskedOnlyAnEraThatItsOwnNodeHasEntered(t *testing.
 
 	require.NoError(t, layout.NoteEntry(archiving.Archive, later.Era(), layout.PlaceOf(dir)))
 	era, err := restore("")
+	require.NoError(t, err)
+	require.Equal(t, later.Era(), era)
+
+	// Release 0.5.0 gave all containers of a machine one place, in its backups and in its notes.
+	shared, path := sig.Hash{1}, filepath.Join(f.backup, layout.BackupFile)
+	var manifest map[string]any
+	require.NoError(t, json.Unmarshal([]byte(f.text(path)), &manifest))
+	delete(manifest, "place_form")
+	manifest["place"] = shared
+	text, err := json.Marshal(manifest)
+	require.NoError(t, err)
+	f.write(path, string(text))
+	require.NoError(t, layout.NoteEntry(archiving.Archive, later.Era(), shared))
+	_, err = restore("")
+	require.ErrorIs(t, err, backup.ErrTwoLogs)
+	era, err = restore(later.Era().String()[:8])
 	require.NoError(t, err)
 	require.Equal(t, later.Era(), era)
 }
