@@ -160,7 +160,7 @@ another cause, which has nothing to do with packs: two emptied nodes each wait f
   it has each stripe that it signed for, and its shards of every unpacked slot. Each run ends by cutting off as many nodes as the margin, and reading every saved submission back.
 - **`plant/packs.toml`** has a bug for each rule.
 - **`storage/packing`** runs real sequencers and storage nodes with packs of several rows, which the simulator's small traffic never makes.
-- **`go test ./internal/testing/fixture -run Packed`** packs each release's history, removes every shard, and reads and audits it all.
+- **`go test ./internal/testing/fixture -run Packed`** packs each release's history, prunes its archives, removes every shard, and reads and audits it all.
 - **`scripts/recovery/run packs-`** loses five of twelve archives twice, and restores a whole network from seven. With `WEED` set, the archives are buckets of a real S3 server.
 
 ## Making them the default
