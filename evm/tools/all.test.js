@@ -1,6 +1,7 @@
 import { after, describe } from "node:test";
 import { network } from "./chain.js";
 import contracts from "./contracts.js";
+import deposits from "./deposits.js";
 import errands from "./errands.js";
 import frameworks from "./frameworks.js";
 import indexer from "./indexer.js";
@@ -10,5 +11,5 @@ import schemas from "./schemas.js";
 
 describe("an EVM chain works with", { concurrency: 4, timeout: 600_000 }, () => {
   after(() => network.stop());
-  for (const addTests of [port, indexer, errands, frameworks, contracts, libraries, schemas]) addTests();
+  for (const addTests of [port, indexer, errands, deposits, frameworks, contracts, libraries, schemas]) addTests();
 });

@@ -1,6 +1,16 @@
-import { type Address, type Client, erc20Abi, type Hex, parseAbi } from "viem";
+import {
+  type Address,
+  type Client,
+  erc20Abi,
+  type Hex,
+  isAddressEqual,
+  parseAbi,
+  parseEventLogs,
+  type TransactionReceipt,
+} from "viem";
 import {
   getBlockNumber,
+  getCode,
   getContractEvents,
   readContract,
   waitForTransactionReceipt,
@@ -14,6 +24,7 @@ import { checkFields } from "./encode.js";
 export const portAbi = parseAbi([
   "function deposit(address token, bytes32 account, uint256 raw)",
   "function getToken(address token) view returns (uint256 unit, uint256 cap, uint256 canEnter, uint256 canLeave)",
+  "event Entered(uint64 indexed number, (uint8 kind, address token, address who, bytes32 account, uint64 amount, string symbol, address[] wardens, uint64 blockNumber, uint64 time) entry)",
   "event Paid(bytes32 indexed id, address indexed to, address token, uint256 amount, uint256 left)",
   "error IsClosed()",
   "error UnknownToken()",
@@ -29,8 +40,42 @@ export interface PortDeposit {
   token: Address;
   /** In the asset's units, which have the token's decimals, but at most 6. */
   amount: bigint;
-  /** An account on the port, with or without `0x`. The default is the wallet's. */
+  /** An account on the port, with or without `0x`. The default is the wallet's, which a contract wallet does not have. */
   to?: string;
+}
+
+const pause = (ethereum: Client) => new Promise((wake) => setTimeout(wake, ethereum.pollingInterval));
+
+/** The code of an ordinary wallet that has delegated, by EIP-7702, begins so. It still has its key. */
+const delegation = "0xef0100";
+
+/** Refuses the account of a contract's address, since no key could ever sign for that. */
+async function checkPayee(ethereum: Wallet, account: Hex): Promise<void> {
+  const address = account.slice(0, 42) as Address;
+  if (/^0x0{24}/.test(account)) throw new Error("That is a padded address, and no account. Use accountOf.");
+  if (account !== accountOf(address).toLowerCase()) return;
+  const code = await getCode(ethereum, { address });
+  const isYetToBeDeployed = ethereum.account.type === "smart" && isAddressEqual(address, ethereum.account.address);
+  if (isYetToBeDeployed || (code && !code.startsWith(delegation)))
+    throw new Error(
+      `${address} is a contract, which cannot sign on the port. Give "to" an account whose key you have.`,
+    );
+}
+
+/** Waits however long that takes: giving up on a transaction that can still land would invite a second one. */
+async function mined(ethereum: Client, hash: Hex): Promise<TransactionReceipt> {
+  for (; ; await pause(ethereum)) {
+    let isOther = false;
+    const receipt = await waitForTransactionReceipt(ethereum, {
+      hash,
+      timeout: 0,
+      onReplaced: ({ reason }) => (isOther = reason !== "repriced"),
+    }).catch(() => undefined);
+    if (!receipt) continue;
+    if (isOther) throw new Error(`The wallet has cancelled or replaced the transaction ${hash}.`);
+    if (receipt.status !== "success") throw new Error(`The transaction ${receipt.transactionHash} has reverted.`);
+    return receipt;
+  }
 }
 
 /** Approves just the amount, and deposits it. The port credits it once Ethereum's block is final. */
@@ -46,20 +91,31 @@ export async function depositToPort(ethereum: Wallet, deposit: PortDeposit): Pro
   });
   if (unit === 0n) throw new Error(`The port does not take the token ${token}.`);
   if (amount < 1n || amount > canEnter) throw new Error(`The port's daily cap now allows from 1 to ${canEnter} units.`);
-  const mined = async (hash: Hex) => {
-    const receipt = await waitForTransactionReceipt(ethereum, { hash });
-    if (receipt.status !== "success") throw new Error(`The transaction ${receipt.transactionHash} has reverted.`);
-    return receipt.transactionHash;
-  };
+  const account = `0x${to.slice(-64).toLowerCase()}` as const;
+  await checkPayee(ethereum, account);
   const from = { account: ethereum.account, chain: ethereum.chain };
   const [raw, erc20] = [amount * unit, { address: token, abi: erc20Abi }];
-  if (
-    (await readContract(ethereum, { ...erc20, functionName: "allowance", args: [from.account.address, port] })) < raw
-  ) {
-    await mined(await writeContract(ethereum, { ...from, ...erc20, functionName: "approve", args: [port, raw] }));
+  const approve = async (value: bigint) =>
+    mined(ethereum, await writeContract(ethereum, { ...from, ...erc20, functionName: "approve", args: [port, value] }));
+  const allowed = await readContract(ethereum, {
+    ...erc20,
+    functionName: "allowance",
+    args: [from.account.address, port],
+  });
+  if (allowed < raw) {
+    if (allowed > 0n) await approve(0n); // USDT changes an allowance only from or to zero
+    await approve(raw);
+    await checkPayee(ethereum, account); // a contract wallet may be deployed by its first transaction
   }
-  const args = [token, `0x${to.slice(-64)}`, raw] as const;
-  return mined(await writeContract(ethereum, { ...from, address: port, abi: portAbi, functionName: "deposit", args }));
+  const call = { address: port, abi: portAbi, functionName: "deposit", args: [token, account, raw] } as const;
+  const { logs, transactionHash } = await mined(ethereum, await writeContract(ethereum, { ...from, ...call }));
+  // A contract wallet's transaction can succeed though its call has failed.
+  const isMade = parseEventLogs({ abi: portAbi, eventName: "Entered", logs }).some(
+    ({ address, args: { entry } }) =>
+      isAddressEqual(address, port) && entry.account === account && entry.amount === amount,
+  );
+  if (!isMade) throw new Error(`The transaction ${transactionHash} has made no deposit.`);
+  return transactionHash;
 }
 
 export interface PortWithdrawal {
@@ -94,24 +150,48 @@ export async function portWithdrawalBundle(server: Client, withdrawal: PortWithd
   };
 }
 
+/** What one question for logs asks for at first, and how many of the newest blocks are read again, for the sake of reorganizations. */
+const [mostBlocks, unsettledBlocks] = [1000n, 64n];
+
 /**
  * Returns the Ethereum transaction that has paid the last of the withdrawal with a bundle's id. It looks from `fromBlock` on, which is
- * by default the present one, so give that if the withdrawal is older than the port's delay.
+ * by default the present one, so give that if the withdrawal is older than the port's delay. Once the node has given any logs, it
+ * outlasts the node's failures.
  */
 export async function waitForWithdrawal(
   ethereum: Client,
   { port, id, fromBlock, signal }: { port: Address; id: Hex; fromBlock?: bigint; signal?: AbortSignal },
 ): Promise<Hex> {
-  for (fromBlock ??= await getBlockNumber(ethereum); ;) {
+  const event = { address: port, abi: portAbi, eventName: "Paid", args: { id } } as const;
+  const first = fromBlock ?? (await getBlockNumber(ethereum));
+  let [next, length, hasAnswered] = [first, mostBlocks, false];
+  /** Nodes limit the range in different ways, and share no error for that. So any failure halves it. */
+  const search = async (newest: bigint) => {
+    while (next <= newest) {
+      signal?.throwIfAborted();
+      const toBlock = newest < next + length ? newest : next + length - 1n;
+      try {
+        const logs = await getContractEvents(ethereum, { ...event, fromBlock: next, toBlock });
+        const last = logs.find((log) => log.args.left === 0n);
+        if (last) return last.transactionHash;
+        [next, hasAnswered] = [toBlock + 1n, true];
+      } catch (error) {
+        length = toBlock === next ? mostBlocks : (toBlock - next + 1n) / 2n;
+        if (toBlock === next) throw error;
+      }
+    }
+    next = newest - unsettledBlocks > first ? newest - unsettledBlocks : first;
+    return undefined;
+  };
+  for (let searched: bigint | undefined; ; await pause(ethereum)) {
     signal?.throwIfAborted();
-    const newest = await getBlockNumber(ethereum, { cacheTime: 0 });
-    const toBlock: bigint = newest < fromBlock + 1000n ? newest : fromBlock + 999n;
-    const event = { address: port, abi: portAbi, eventName: "Paid", args: { id } } as const;
-    const logs = toBlock < fromBlock ? [] : await getContractEvents(ethereum, { ...event, fromBlock, toBlock });
-    const last = logs.find((log) => log.args.left === 0n);
-    if (last) return last.transactionHash;
-    if (toBlock < newest)
-      fromBlock = toBlock - 64n; // a reorganization may move the payment back a little
-    else await new Promise((wake) => setTimeout(wake, ethereum.pollingInterval));
+    try {
+      const newest = await getBlockNumber(ethereum, { cacheTime: 0 });
+      const found = newest !== searched && (await search(newest));
+      if (found) return found;
+      searched = newest;
+    } catch (error) {
+      if (!hasAnswered) throw error;
+    }
   }
 }
