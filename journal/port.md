@@ -22,7 +22,7 @@ A final header proves the order of slots, and has no state root. So a light clie
 
 - **That an observer runs every call.** One that starts late takes a snapshot and old history on the executors' word. Two lying executors could then have fooled each warden that restarted with an empty folder. `observe --only-log` takes neither.
 - **That the bank's events say who pays.** `asset_send` names only the payee, and an outcome's signer may be a further key or an errand's courier. The port emits `flow` with the payer.
-- **That the books could see who owns an account.** A change of keys has no event. So wardens read the wallets' keys after each signature, and call `review_exit` for those that have lost their accounts.
+- **That the books could see who owns an account.** A change of keys has no event. So wardens read the wallets' keys after each signature, and called `review_exit` for those that had lost their accounts, which [missed some](bugs/replaced-key-stays-the-exit.md).
 - **That a chain's owner can act only by an upgrade or a checkpoint,** which stop the observers. `_inherit` is a call like any other, and names the keys of any account that has never changed them. On real processes the owner's one key took a wallet's
   account and withdrew all of it. Five wardens signed, the guardian agreed, and the contract paid. The port now refuses that call after its first entry, takes only a warden's own key, and lets no key act for its issuer.
   Having the books refuse such a history would have let one mistaken `chain inherit` end the port. Refusing all inheritance would give a stolen first key its account back.
@@ -35,4 +35,4 @@ On real processes with Anvil: a reorganization, two wardens on a node that shows
 that trades on an exchange. Forge fuzzes that no leaf is paid twice and that the cap holds over any time.
 
 The wallet's whole way also passed once on the development node of go-ethereum 1.17.10, in 135 s (`GETH` of `evm/tools/run`). CI leaves that out, since building the node takes six minutes of processor time.
-Nothing has run on a public network, or with a full pool of transactions, so the raising of fees is untested.
+Nothing has run on a public network, or with a full pool of transactions, so the raising of fees is tested only against a model of go-ethereum's pool.

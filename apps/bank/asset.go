@@ -255,11 +255,23 @@ func (e Extension) declareAssets(a *app.Application) {
 
 func (p AssetPayment) run(ctx *app.Context) error { return p.Asset.Pay(ctx, p.To, p.Amount) }
 
+// action is the arguments of a call on one asset.
+type action interface {
+	run(*app.Context) error
+	asset() Asset
+}
+
+func (m Mint) asset() Asset         { return m.Asset }
+func (b Burn) asset() Asset         { return b.Asset }
+func (f Freeze) asset() Asset       { return f.Asset }
+func (p AssetPayment) asset() Asset { return p.Asset }
+func (f AssetFlow) asset() Asset    { return f.Asset }
+
 // declareAction declares a call without a result.
-func declareAction[A interface{ run(*app.Context) error }](a *app.Application, e Extension, name, doc string) {
+func declareAction[A action](a *app.Application, e Extension, name, doc string) {
 	app.Call(a, name, doc, func(ctx *app.Context, args A) (app.None, error) {
 		if e.AllowAssets != nil {
-			if err := e.AllowAssets(ctx, name); err != nil {
+			if err := e.AllowAssets(ctx, name, args.asset()); err != nil {
 				return app.None{}, err
 			}
 		}

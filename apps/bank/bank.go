@@ -328,7 +328,7 @@ type Extension struct {
 	// AuditAccount counts what an account holds besides its balance.
 	AuditAccount func(view *app.View, account app.Account, into *Tally)
 	// AllowAssets comes before each of the bank's calls that moves, mints, burns or freezes an asset, and can refuse it.
-	AllowAssets func(ctx *app.Context, call string) error
+	AllowAssets func(ctx *app.Context, call string, asset Asset) error
 }
 
 // New starts an application that has a bank.

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/apps/bank"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // Name is the application's name in the registry.
@@ -73,14 +74,13 @@ var (
 	setting  = app.NewTable[app.None, Setting]("setting")
 	open     = app.NewTable[app.None, term]("term")
 	listings = app.NewOrdered[bank.Asset, Listing]("listing")
-	// withExit has the accounts whose wallets do not count as their exits.
-	withExit = app.NewTable[app.Account, Address]("exit")
 )
 
 // New returns the application.
 func New() *app.Application {
 	a := bank.New(Name, 1, bank.Extension{Genesis: load, AllowAssets: allowAssets})
 	a.GuardInheritance(checkUnused)
+	a.AfterOwnerRemoved(resetExit)
 	app.Call(a, CallWithdraw, "Burns an asset, for its token to be paid on Ethereum.", withdraw)
 	app.Call(a, CallSetExit, "Names the address that gets the signer's holdings if the port is closed.", setExit)
 	app.Call(a, CallReview, "Keeps a wallet that no longer owns its account from being that account's exit.", review)
@@ -127,11 +127,14 @@ func checkUnused(view *app.View) error {
 }
 
 // allowAssets also names the payer of a flow. The bank's events leave that out, and an outcome's signer may be a further key or a courier.
-func allowAssets(ctx *app.Context, call string) error {
+func allowAssets(ctx *app.Context, call string, asset bank.Asset) error {
 	if ctx.Signer() == issuer { // it may have inherited a key
 		return bank.ErrNotIssuer
 	} else if call == bank.CallAssetSend || call == bank.CallAssetReceive {
 		ctx.Emit(EventFlow, bank.Holder{Account: ctx.Signer()})
+	}
+	if home, _ := asset.Home(); home != ctx.Chain() && !quirk.Of(ctx).ForeignPauses { // the contract has no exit for it
+		return nil
 	}
 	return checkOpen(&ctx.View)
 }
@@ -159,7 +162,7 @@ const withdrawalsPerCap = 1_000_000
 
 func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	s, _ := setting.Get(ctx, app.None{})
-	listing, listed := listings.Get(ctx, w.Asset)
+	listing, listed := listingOf(&ctx.View, w.Asset)
 	switch err := checkOpen(&ctx.View); {
 	case err != nil:
 		return app.None{}, err
@@ -176,41 +179,11 @@ func withdraw(ctx *app.Context, w Withdrawal) (app.None, error) {
 	return app.None{}, w.Asset.Redeem(ctx, w.Amount+w.Tip)
 }
 
-// ExitAddress is the arguments of CallSetExit.
-type ExitAddress struct {
-	Address Address `json:"address" doc:"on Ethereum"`
-}
-
-// Exit is the data of EventExit.
-type Exit struct {
-	Account app.Account `json:"account"`
-	Address Address     `json:"address,omitzero"`
-}
-
-func setExit(ctx *app.Context, e ExitAddress) (app.None, error) {
-	if s, _ := setting.Get(ctx, app.None{}); e.Address == (Address{}) || e.Address == s.Contract {
-		return app.None{}, app.ErrBadArguments.Withf("an exit needs an address that is not the port's")
-	} else if err := checkOpen(&ctx.View); err != nil { // the exits of the last statement are likely to be the last
-		return app.None{}, err
-	}
-	withExit.Set(ctx, ctx.Signer(), e.Address)
-	ctx.Emit(EventExit, Exit{ctx.Signer(), e.Address})
-	return app.None{}, nil
-}
-
-// review is how a change of keys, which has no event, reaches the statements. Wardens call it, and anyone may.
-func review(ctx *app.Context, h bank.Holder) (app.None, error) {
-	if _, has := withExit.Get(ctx, h.Account); !has && !ctx.IsOwner(h.Account, h.Account) {
-		withExit.Set(ctx, h.Account, Address{})
-		ctx.Emit(EventExit, Exit{Account: h.Account})
-	}
-	return app.None{}, nil
-}
-
 // Status answers QueryPort.
 type Status struct {
 	Setting
 	Assets  []Listing `json:"assets"`
+	Raises  []Raise   `json:"raises,omitempty" doc:"the higher caps that do not count yet"`
 	Entries uint64    `json:"entries" doc:"how many of the contract's it has taken"`
 	// OpenUntil is zero before the first entries, and after a closing.
 	OpenUntil time.Time `json:"open_until,omitzero" doc:"when it pauses, unless another statement is accepted"`
@@ -220,7 +193,11 @@ type Status struct {
 func status(view *app.View, _ app.None) (s Status, _ error) {
 	s.Setting, _ = setting.Get(view, app.None{})
 	s.Entries, _ = taken.Get(view, app.None{})
-	for _, listing := range listings.Scan(view, app.Range[bank.Asset]{}) {
+	for asset := range listings.Scan(view, app.Range[bank.Asset]{}) {
+		listing, _ := listingOf(view, asset)
+		if r, has := raises.Get(view, asset); has && r.Cap > listing.Cap {
+			s.Raises = append(s.Raises, Raise{asset, r.Cap, time.Unix(int64(r.From), 0).UTC()})
+		}
 		s.Assets = append(s.Assets, listing)
 	}
 	t, _ := open.Get(view, app.None{})

@@ -3,6 +3,7 @@ package port_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"harborline.example/harborline/evm/port/books"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 const usdc, dailyCap = bank.Asset("usdc@1"), 1_000_000
@@ -40,21 +42,24 @@ type world struct {
 	now         time.Time
 }
 
-func newWorld(t *testing.T) *world {
-	w := newEmptyWorld(t)
+func newWorld(t *testing.T) *world { return newWorldUnder(t, wire.NewestRules) }
+
+func newWorldUnder(t *testing.T, rules wire.Rules) *world {
+	w := newEmptyWorld(t, rules)
 	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: dailyCap})
 	w.state()
 	return w
 }
 
 // newEmptyWorld has a port that has taken no entry.
-func newEmptyWorld(t *testing.T) *world {
+func newEmptyWorld(t *testing.T, rules wire.Rules) *world {
 	w := &world{Network: apptest.New(t), t: t, books: books.New(), next: 1, now: apptest.Start}
 	data, err := json.Marshal(map[string]any{"version": 1, "app": port.Setting{
 		EthereumID: 1, Contract: contract, Wardens: wardens, Threshold: 5, PauseSeconds: 6 * 3600,
 	}})
 	require.NoError(t, err)
-	w.port, w.other = w.Add("port", port.New(), data), w.Add("other", payments.New(), []byte(`{"version":1}`))
+	w.port, w.other = w.Add("port", port.New().Under(rules), data), w.Add("other", payments.New().Under(rules), fmt.Appendf(nil,
+		`{"version":1,"assets":[{"symbol":"gold","issuer":%q}]}`, bob.Account()))
 	return w
 }
 
@@ -154,7 +159,7 @@ func TestTheLargestTestimoniesFitACall(t *testing.T) {
 		many = append(many, port.Address{i + 1})
 	}
 	for i := range byte(port.MaxEntries) {
-		deposits = append(deposits, deposit(app.Account{1, i}, 1))
+		deposits = append(deposits, deposit(port.Address{1, i}.Account(), 1))
 		changes = append(changes, port.Entry{Kind: port.Wardens, Wardens: many, Amount: 9, BlockNumber: 1 << 63, Time: 1 << 63})
 	}
 	w.enter(deposits...)
@@ -197,7 +202,7 @@ func TestEachHoldingHasOneExit(t *testing.T) {
 	w.enter(deposit(ann.Account(), 1000), deposit(bob.Account(), 20), deposit(plain, 3), deposit(robbed.Account(), 4))
 	w.submit(w.port.Call(bob.Account(), port.CallSetExit, port.ExitAddress{Address: chosen})).MustCommit()
 	w.ChangeKeys(robbed.Account(), robbed.Account(), app.KeyChange{RemoveAll: true, Add: []app.Grant{{Key: plain, Role: app.OwnerKey}}}, w.port).MustCommit()
-	for _, account := range w.books.Wallets() {
+	for _, account := range []app.Account{ann.Account(), bob.Account(), robbed.Account()} {
 		w.submit(w.port.Call(plain, port.CallReview, bank.Holder{Account: account})).MustCommit()
 	}
 	// A further key pays from ann's account, and not from its own.
@@ -299,7 +304,7 @@ func TestTheChainsOwnerCannotNameTheKeysOfAPortThatIsInUse(t *testing.T) {
 }
 
 func TestInheritedKeysActNeitherAsWardensNorAsTheIssuer(t *testing.T) {
-	w, thief := newEmptyWorld(t), apptest.Account("thief")
+	w, thief := newEmptyWorld(t, wire.NewestRules), apptest.Account("thief")
 	issuer := app.Account(sha256.Sum256([]byte("harborline/port/issuer/1")))
 	for _, account := range []app.Account{wardens[6].Account(), issuer, ann.Account()} {
 		w.inherit(account, thief).MustCommit()
@@ -317,6 +322,8 @@ func TestInheritedKeysActNeitherAsWardensNorAsTheIssuer(t *testing.T) {
 func TestDustCannotFillTheStatements(t *testing.T) {
 	w := newWorld(t)
 	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: 500_000_000_000}, deposit(ann.Account(), 1_000_000))
+	w.wait(week)
+	w.state()
 	w.withdraw(ann.Account(), 1, 0).MustFail(port.ErrTooSmall)
 	w.withdraw(ann.Account(), 499_998, 1).MustFail(port.ErrTooSmall)
 	w.withdraw(ann.Account(), 499_999, 1).MustCommit()

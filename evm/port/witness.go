@@ -3,13 +3,11 @@ package port
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/apps/bank"
 )
 
 const (
@@ -18,7 +16,6 @@ const (
 	// maxWardens is the contract's limit. An entry with so many fits one event.
 	maxWardens     = 16
 	signatureBytes = 65
-	daySeconds     = 24 * 60 * 60
 )
 
 // issuer has no key, so only entries make the port's assets.
@@ -30,14 +27,9 @@ type word struct {
 	Digests [][sha256.Size]byte
 }
 
-// minted is how much of a cap was in use at a time. The rest has come back evenly.
-type minted struct{ Amount, At uint64 }
-
 var (
-	taken   = app.NewTable[app.None, uint64]("taken")
-	words   = app.NewTable[Address, word]("word")
-	assetOf = app.NewTable[Address, bank.Asset]("asset-of")
-	mints   = app.NewTable[bank.Asset, minted]("minted")
+	taken = app.NewTable[app.None, uint64]("taken")
+	words = app.NewTable[Address, word]("word")
 )
 
 // Testimony is the arguments of CallWitness. It replaces the warden's last.
@@ -135,39 +127,6 @@ func take(ctx *app.Context, s *Setting, t Taken) (err error) {
 	}
 	ctx.Emit(EventEntry, t)
 	return err
-}
-
-func list(ctx *app.Context, e *Entry) error {
-	asset, known := assetOf.Get(ctx, e.Token)
-	if !known {
-		asset = bank.NewAsset(e.Symbol, ctx.Chain())
-		if err := asset.Create(ctx, issuer); err != nil {
-			return err
-		}
-		assetOf.Set(ctx, e.Token, asset)
-	}
-	listings.Set(ctx, asset, Listing{asset, e.Token, e.Amount})
-	return nil
-}
-
-// credit keeps to the cap by the port's own time, which stolen wardens' keys cannot move. The contract has the same cap, so honest
-// deposits pass it only in a backlog.
-func credit(ctx *app.Context, e *Entry) (returned bool, _ error) {
-	asset, known := assetOf.Get(ctx, e.Token)
-	if !known {
-		return false, bank.ErrNoSuchAsset.Withf("the token %s is not listed", e.Token)
-	}
-	listing, _ := listings.Get(ctx, asset)
-	before, _ := mints.Get(ctx, asset)
-	now := max(uint64(ctx.Time().Unix()), before.At)
-	high, low := bits.Mul64(listing.Cap, min(now-before.At, daySeconds))
-	freed, _ := bits.Div64(high, low, daySeconds)
-	used := before.Amount - min(freed, before.Amount)
-	if e.Amount > listing.Cap || used > listing.Cap-e.Amount {
-		return true, nil
-	}
-	mints.Set(ctx, asset, minted{used + e.Amount, now})
-	return false, asset.Issue(ctx, e.Account, e.Amount)
 }
 
 // Signature is the arguments of CallSign, and the data of its event. The port only passes it on.

@@ -18,21 +18,12 @@ import (
 	"harborline.example/harborline/internal/tools/cli"
 )
 
-// payment is one that a command has made.
-type payment struct {
-	Token  port.Address `json:"token"`
-	To     port.Address `json:"to"`
-	Amount uint64       `json:"amount"`
-	// Left waits for the daily cap.
-	Left uint64 `json:"left,omitempty"`
-}
-
 // payer needs nothing of Harborline, which may be gone.
 type payer struct {
 	*ethereum.Contract
 	key      *ecdsa.PrivateKey
 	leaves   string
-	made     []payment
+	made     []ethereum.Payment
 	failures []error
 }
 
@@ -43,7 +34,7 @@ func payingCommand(cmd *cobra.Command, run func(context.Context, *payer, []strin
 	leaves := cmd.Flags().String("leaves", "", "the accepted statement's `file`, or a warden's folder "+watch.LeavesDir)
 	need(cmd, "leaves")
 	return cli.Plain(cmd, func(in *cli.Invocation, args []string) (err error) {
-		p := &payer{leaves: *leaves, made: []payment{}}
+		p := &payer{leaves: *leaves, made: []ethereum.Payment{}}
 		if p.key, err = readKey(); err != nil {
 			return err
 		} else if p.Contract, err = s.open(cmd.Context()); err != nil {
@@ -68,18 +59,17 @@ func payingCommand(cmd *cobra.Command, run func(context.Context, *payer, []strin
 
 // payLeaves returns how many leaves of the accepted statement were chosen, paid or not. One that fails does not stop the others.
 func (p *payer) payLeaves(ctx context.Context, areExits bool, chosen func(ethereum.Leaf) bool) (found int, _ error) {
-	view := p.Latest(ctx)
-	accepted := ethereum.Read[ethereum.Statement](view, "getAccepted")
-	if view.Err != nil {
-		return 0, view.Err
-	}
-	sheet, err := watch.ReadLeaves(p.leaves, accepted)
+	state, err := p.Latest(ctx).State()
 	if err != nil {
 		return 0, err
 	}
-	method, leaves := "claim", sheet.Withdrawals
+	sheet, err := watch.ReadLeaves(p.leaves, state.Accepted)
+	if err != nil {
+		return 0, err
+	}
+	leaves := sheet.Withdrawals
 	if areExits {
-		method, leaves = "exit", sheet.Exits
+		leaves = sheet.Exits
 	}
 	tree := ethereum.NewTree(leaves, areExits)
 	for at, leaf := range leaves {
@@ -87,19 +77,22 @@ func (p *payer) payLeaves(ctx context.Context, areExits bool, chosen func(ethere
 			continue
 		}
 		found++
-		if owed := view.Owed(leaf, areExits); view.Err != nil {
-			return found, view.Err
-		} else if owed == 0 {
-			continue
-		} else if err := p.Send(ctx, p.key, method, leaf, tree.Proof(at)); err != nil {
-			p.failures = append(p.failures, fmt.Errorf("paying %s: %w", leaf.To, err))
-		} else {
-			view = p.Latest(ctx)
-			left := view.Owed(leaf, areExits)
-			p.made = append(p.made, payment{leaf.Token, leaf.To, owed - left, left})
+		if owed, err := p.Latest(ctx).Owed(leaf, areExits); err != nil { // a node keeps few past states
+			return found, err
+		} else if owed > 0 {
+			made, err := p.Pay(ctx, p.key, leaf, areExits, tree.Proof(at))
+			p.note(leaf.To, made, err)
 		}
 	}
-	return found, view.Err
+	return found, nil
+}
+
+func (p *payer) note(to port.Address, made ethereum.Payment, err error) {
+	if err != nil {
+		p.failures = append(p.failures, fmt.Errorf("paying %s: %w", to, err))
+	} else {
+		p.made = append(p.made, made)
+	}
 }
 
 func claimCommand() *cobra.Command {
@@ -133,19 +126,18 @@ func exitCommand() *cobra.Command {
 				return err
 			}
 		}
-		view := p.Latest(ctx)
-		closed, accepted, owner := ethereum.Read[bool](view, "closed"), ethereum.Read[ethereum.Statement](view, "getAccepted"), ethereum.Read[common.Address](view, "owner")
-		if view.Err != nil {
-			return view.Err
-		} else if _, err := watch.ReadLeaves(p.leaves, accepted); err != nil {
+		state, err := p.Latest(ctx).State()
+		if err != nil {
 			return err
-		} else if !closed {
+		} else if _, err := watch.ReadLeaves(p.leaves, state.Accepted); err != nil {
+			return err
+		} else if !state.Closed {
 			if err := p.Send(ctx, p.key, "close"); err != nil {
 				return fmt.Errorf(`%w. "harborline-port status" says from when it can be closed`, err)
 			}
 		}
 		isFor := func(to port.Address) bool {
-			return args[0] == "all" || to == only || (to == port.Address{} && only == port.Address(owner))
+			return args[0] == "all" || to == only || (to == port.Address{} && only == state.Timelock)
 		}
 		for _, areExits := range []bool{false, true} {
 			if _, err := p.payLeaves(ctx, areExits, func(leaf ethereum.Leaf) bool { return isFor(leaf.To) }); err != nil {
@@ -158,19 +150,21 @@ func exitCommand() *cobra.Command {
 
 func (p *payer) refund(ctx context.Context, isFor func(port.Address) bool) error {
 	view := p.Latest(ctx)
-	scan := ethereum.Scan{Next: ethereum.Read[ethereum.Statement](view, "getAccepted").Entries + 1, Block: view.Number("firstBlock")}
-	for entries := scan.More(view); len(entries) > 0; entries = scan.More(view) {
-		for i, e := range entries {
-			number := scan.Next - uint64(len(entries)-i)
-			if e.Kind != port.Deposit || !isFor(e.Who) || ethereum.Read[bool](view, "refunded", number) || view.Err != nil {
-				continue
-			} else if err := p.Refund(ctx, p.key, number, e); err != nil {
-				p.failures = append(p.failures, fmt.Errorf("paying %s: %w", e.Who, err))
-			} else {
-				p.made = append(p.made, payment{Token: e.Token, To: e.Who, Amount: e.Amount})
-			}
-			*view = *p.Latest(ctx) // a node keeps few past states
+	state, err := view.State()
+	if err != nil {
+		return err
+	}
+	for e, err := range view.Uncounted(state) {
+		if err != nil {
+			return err
+		} else if e.Kind != port.Deposit || !isFor(e.Who) {
+			continue
+		} else if done, err := p.Latest(ctx).Refunded(e.Number); err != nil {
+			return err
+		} else if !done {
+			made, err := p.Refund(ctx, p.key, e.Number, e.Entry)
+			p.note(e.Who, made, err)
 		}
 	}
-	return view.Err
+	return nil
 }

@@ -80,7 +80,9 @@ func (p *plan) deploy(ctx context.Context, node *ethclient.Client, key *ecdsa.Pr
 }
 
 func (t token) listing(ctx context.Context, node *ethclient.Client) (l ethereum.Listing, _ error) {
-	answer, err := node.CallContract(ctx, goethereum.CallMsg{To: new(common.Address(t.Address)), Data: crypto.Keccak256([]byte("decimals()"))[:4]}, nil)
+	answer, err := ethereum.Ask(ctx, func(ctx context.Context) ([]byte, error) {
+		return node.CallContract(ctx, goethereum.CallMsg{To: new(common.Address(t.Address)), Data: crypto.Keccak256([]byte("decimals()"))[:4]}, nil)
+	})
 	const mostDecimals = 36
 	if err != nil {
 		return l, fmt.Errorf("asking %s for its decimals: %w", t.Address, err)
@@ -108,7 +110,7 @@ func deployCommand() *cobra.Command {
 		p := defaultPlan()
 		key, keyErr := readKey()
 		n, networkErr := client.LoadNetwork(genesis())
-		node, nodeErr := ethclient.DialContext(cmd.Context(), *rpc)
+		node, nodeErr := dial(cmd.Context(), *rpc)
 		if err := errors.Join(tomlfile.Read(args[0], &p), keyErr, networkErr, nodeErr); err != nil {
 			return err
 		}

@@ -60,11 +60,16 @@ func (s *site) addFlags(cmd *cobra.Command) {
 }
 
 func (s *site) open(ctx context.Context) (*ethereum.Contract, error) {
-	node, err := ethclient.DialContext(ctx, s.rpc)
+	node, err := dial(ctx, s.rpc)
+	return &ethereum.Contract{Node: node, Address: s.contract.Address}, err
+}
+
+func dial(ctx context.Context, rpc string) (*ethclient.Client, error) {
+	node, err := ethereum.Dial(ctx, rpc)
 	if err != nil {
 		return nil, fmt.Errorf("--rpc: %w", err)
 	}
-	return &ethereum.Contract{Node: node, Address: s.contract.Address}, nil
+	return node, nil
 }
 
 // genesisFlag chooses a network as the command harborline does.

@@ -32,6 +32,7 @@ import (
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
 	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
 
@@ -57,7 +58,7 @@ type rig struct {
 	asset     bank.Asset
 }
 
-func newRig(t *testing.T) *rig {
+func newEmptyRig(t *testing.T) *rig {
 	if _, err := exec.LookPath("anvil"); err != nil {
 		t.Skip("this needs anvil, which evm/tools/run has")
 	}
@@ -74,6 +75,26 @@ func newRig(t *testing.T) *rig {
 			}
 		}
 	})
+	return r
+}
+
+// newEthereumRig has only a contract, on a node with some flags.
+func newEthereumRig(t *testing.T, flags ...string) *rig {
+	r := newEmptyRig(t)
+	node, p := r.startEthereum("anvil", 0, flags...), defaultPlan()
+	p.Guardian, p.Governor = port.Address(guardian.Address), port.Address(governor.Address)
+	p.Tokens = []token{{"usdc", port.Address(r.token), rigCap / 1_000_000}}
+	for i := range localWardens {
+		p.Wardens = append(p.Wardens, ethereum.AddressOf(localWarden(i)))
+	}
+	s, _, err := p.deploy(t.Context(), node, user(6), &client.Network{Genesis: new(wire.Genesis)})
+	require.NoError(t, err)
+	r.contract = r.approve(node, s.Contract)
+	return r
+}
+
+func newRig(t *testing.T) *rig {
+	r := newEmptyRig(t)
 	r.run("go", "build", "-C", "../../..", "-o", r.dir, "./cmd/harborline")
 	r.run("go", "build", "-o", r.dir, ".")
 	r.makeNetwork()
@@ -192,9 +213,9 @@ func (r *rig) writeKey(name string, key *ecdsa.PrivateKey) {
 	require.NoError(r, os.WriteFile(r.path(name+".key"), fmt.Appendf(nil, "\ufeff0x%x\r\n", crypto.FromECDSA(key)), 0o600))
 }
 
-// deploy starts an Ethereum node, with the token and the contract at the same addresses as on any other.
-func (r *rig) deploy(name string, number int) *ethereum.Contract {
-	r.start(name, "anvil", "--port", r.url(number)[len("http://127.0.0.1:"):], "--slots-in-an-epoch", "2", "--silent")
+// startEthereum also creates the token.
+func (r *rig) startEthereum(name string, number int, flags ...string) *ethclient.Client {
+	r.start(name, append([]string{"anvil", "--port", r.url(number)[len("http://127.0.0.1:"):], "--slots-in-an-epoch", "2", "--silent"}, flags...)...)
 	node, err := ethclient.Dial(r.url(number))
 	require.NoError(r, err)
 	r.until("anvil answers", func() bool { _, err := node.ChainID(r.Context()); return err == nil })
@@ -202,6 +223,12 @@ func (r *rig) deploy(name string, number int) *ethereum.Contract {
 	receipt, err := ethereum.Transact(r.Context(), node, user(0), nil, slices.Concat(contracts.TestTokenCreation, args))
 	require.NoError(r, err)
 	r.token = receipt.ContractAddress
+	return node
+}
+
+// deploy starts an Ethereum node, with the token and the contract at the same addresses as on any other.
+func (r *rig) deploy(name string, number int) *ethereum.Contract {
+	node := r.startEthereum(name, number)
 	var wardens []string
 	for i := range localWardens {
 		wardens = append(wardens, fmt.Sprintf("%q", ethereum.AddressOf(localWarden(i))))
@@ -212,9 +239,14 @@ func (r *rig) deploy(name string, number int) *ethereum.Contract {
 	var s port.Setting
 	require.NoError(r, json.Unmarshal(r.run(r.path("harborline-port"),
 		"deploy", r.path("port.toml"), r.path(name+".json"), "--rpc", r.url(number), "--key", r.path("payer.key"), "--json"), &s))
-	c := &ethereum.Contract{Node: node, Address: s.Contract}
-	args, _ = contracts.TestTokenABI().Pack("approve", s.Contract, new(big.Int).Lsh(big.NewInt(1), 200))
-	_, err = ethereum.Transact(r.Context(), node, user(0), &r.token, args)
+	return r.approve(node, s.Contract)
+}
+
+// approve lets a contract take the first user's tokens.
+func (r *rig) approve(node *ethclient.Client, contract port.Address) *ethereum.Contract {
+	c := &ethereum.Contract{Node: node, Address: contract}
+	args, _ := contracts.TestTokenABI().Pack("approve", contract, new(big.Int).Lsh(big.NewInt(1), 200))
+	_, err := ethereum.Transact(r.Context(), node, user(0), &r.token, args)
 	require.NoError(r, err)
 	r.mine(c, 5)
 	return c
@@ -230,12 +262,16 @@ func (r *rig) watch(role, name string, node int, more ...string) {
 	r.start(name, slices.Concat([]string{r.path("harborline-port"), role, "--key", r.path(name + ".key")}, r.flags(name, node), more)...)
 }
 
-// open waits until the wardens have opened the port.
-func (r *rig) open() {
+func (r *rig) connect() {
 	var err error
 	r.client, err = client.Open(r.path("net/genesis.json"), client.Options{})
 	require.NoError(r, err)
 	r.Cleanup(func() { _ = r.client.Close() })
+}
+
+// open waits until the wardens have opened the port.
+func (r *rig) open() {
+	r.connect()
 	r.until("the port is open", func() bool {
 		var status port.Status
 		_, _ = r.client.Refresh(r.Context()) // the read fails without it

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"time"
 
@@ -47,19 +46,18 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		v := contract.Latest(cmd.Context())
+		state, err := contract.Latest(cmd.Context()).State()
+		if err != nil {
+			return err
+		}
 		at := func(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
-		accepted := ethereum.Read[uint64](v, "acceptedAt")
 		c := contractStatus{
-			Wardens: v.Wardens(), Threshold: ethereum.Read[uint64](v, "threshold"), Guardian: ethereum.Read[common.Address](v, "guardian"),
-			Timelock: ethereum.Read[common.Address](v, "owner"), Entries: ethereum.Read[uint64](v, "entryCount"), Closed: ethereum.Read[bool](v, "closed"),
-			Accepted: ethereum.Read[ethereum.Statement](v, "getAccepted"), AcceptedAt: at(accepted), ClosableAt: at(accepted + v.Number("silence")),
+			Wardens: state.Wardens, Threshold: state.Threshold, Guardian: common.Address(state.Guardian), Timelock: common.Address(state.Timelock),
+			Entries: state.Entries, Closed: state.Closed, Accepted: state.Accepted, Leaves: watch.FileOf(state.Accepted), Proposed: state.Proposed,
+			AcceptedAt: at(state.AcceptedAt), ClosableAt: at(state.AcceptedAt + state.Silence),
 		}
-		if c.Leaves = watch.FileOf(c.Accepted); ethereum.Read[uint64](v, "proposedAt") != 0 && !c.Closed {
-			c.Proposed, c.VetoUntil = new(ethereum.Read[ethereum.Statement](v, "getProposed")), at(ethereum.Read[uint64](v, "proposedAt")+v.Number("delay"))
-		}
-		if v.Err != nil {
-			return v.Err
+		if state.Proposed != nil {
+			c.VetoUntil = at(state.ProposedAt + state.Delay)
 		}
 		return in.Print(c, c.write)
 	})
@@ -105,7 +103,7 @@ func reconcileCommand() *cobra.Command {
 		defer lock.Close()
 		var accepted uint64
 		var lost []ethereum.Leaf
-		err = together(cmd.Context(), func(ctx context.Context) error { return w.follow(ctx, p, math.MaxUint64) }, func(ctx context.Context) (err error) {
+		err = watch.Together(cmd.Context(), func(ctx context.Context) error { return w.follow(ctx, p) }, func(ctx context.Context) (err error) {
 			accepted, lost, err = p.Lost(ctx)
 			return err
 		})

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"math/big"
 	"path/filepath"
 	"slices"
@@ -71,15 +70,15 @@ func upCommand() *cobra.Command {
 }
 
 func deployLocally(ctx context.Context, rpc string, n *client.Network) ([]byte, error) {
-	node, err := ethclient.DialContext(ctx, rpc)
+	node, err := dial(ctx, rpc)
 	if err != nil {
-		return nil, fmt.Errorf("--rpc: %w", err)
+		return nil, err
 	}
 	defer node.Close()
-	if id, err := node.ChainID(ctx); err != nil {
+	if id, err := ethereum.Ask(ctx, node.ChainID); err != nil {
 		return nil, fmt.Errorf("%w\nStart a local Ethereum node first, as with: anvil --block-time 1 --slots-in-an-epoch 1", err)
 	} else if !slices.Contains(localIDs, id.Uint64()) {
-		return nil, fmt.Errorf(`%s has the chain id %d, so it is no local node, and these keys are public: use "deploy"`, rpc, id)
+		return nil, fmt.Errorf(`--rpc has the chain id %d, so it is no local node, and these keys are public: use "deploy"`, id)
 	} else if err := giveEther(ctx, node); err != nil {
 		return nil, fmt.Errorf("funding the test accounts: %w", err)
 	}
@@ -146,15 +145,14 @@ func runLocally(ctx context.Context, in *cli.Invocation, rpc string, chain cli.S
 		(&watch.Relay{Port: p, Key: relayer.Private(), LeastTip: new(uint64)}).Run,
 		func(ctx context.Context) error { return greet(ctx, in, rpc, chain) },
 	}
-	oldest := uint64(math.MaxUint64)
 	for i := range localWardens {
 		record, err := watch.ReadRecord(filepath.Join(w.folder, fmt.Sprint("warden-", i), recordFile))
 		if err != nil {
 			return err
 		}
-		oldest, tasks = min(oldest, record.Oldest()), append(tasks, (&watch.Warden{Port: p, Client: chain.Client, Key: localWarden(i), Record: record}).Run)
+		p.Records, tasks = append(p.Records, record), append(tasks, (&watch.Warden{Port: p, Client: chain.Client, Key: localWarden(i), Record: record}).Run)
 	}
-	return together(ctx, append(tasks, func(ctx context.Context) error { return w.follow(ctx, p, oldest) })...)
+	return watch.Together(ctx, append(tasks, func(ctx context.Context) error { return w.follow(ctx, p) })...)
 }
 
 // greet waits until the port is open, and then for the end.

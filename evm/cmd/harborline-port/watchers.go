@@ -7,17 +7,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
@@ -26,10 +29,11 @@ import (
 	"harborline.example/harborline/internal/process/api/keyed"
 	"harborline.example/harborline/internal/process/daemon"
 	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/tools/cli"
 )
 
-const recordFile = "signed.json"
+const recordFile, observerDir = "signed.json", "observer"
 
 // watcher is the flags of those who watch both sides.
 type watcher struct {
@@ -58,29 +62,31 @@ func (w *watcher) open(ctx context.Context) (*watch.Port, *client.Network, error
 	if err != nil {
 		return nil, nil, err
 	}
-	view := contract.Latest(ctx)
-	network := ethereum.Read[common.Hash](view, "network")
-	id, err := contract.Node.ChainID(ctx)
-	if err := errors.Join(view.Err, err, durable.MkdirAll(durable.OS, w.folder, 0o755)); err != nil {
+	state, err := contract.Latest(ctx).State()
+	if err != nil {
 		return nil, nil, err
-	} else if network != common.Hash(n.ID) {
-		return nil, nil, fmt.Errorf("the contract is for the network %x, and %s is that of %s", network[:], w.genesis(), n.ID)
+	}
+	id, err := ethereum.Ask(ctx, contract.Node.ChainID)
+	if err := errors.Join(err, durable.MkdirAll(durable.OS, w.folder, 0o755)); err != nil {
+		return nil, nil, err
+	} else if state.Network != common.Hash(n.ID) {
+		return nil, nil, fmt.Errorf("the contract is for the network %x, and %s is that of %s", state.Network[:], w.genesis(), n.ID)
 	}
 	return &watch.Port{
-		Chain: w.chain, Contract: contract, Domain: ethereum.Domain{EthereumID: id.Uint64(), Contract: contract.Address, Network: network},
+		Chain: w.chain, Contract: contract, Domain: ethereum.Domain{EthereumID: id.Uint64(), Contract: contract.Address, Network: state.Network},
 		Folder: w.folder, Pause: max(w.pause, time.Millisecond), Log: slog.Default(),
 	}, n, nil
 }
 
 // follow runs an observer of its own, which takes nothing on the executors' word, and reads the port's history from it.
-func (w *watcher) follow(ctx context.Context, p *watch.Port, oldest uint64) error {
+func (w *watcher) follow(ctx context.Context, p *watch.Port) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	child := exec.CommandContext(ctx, self, "observe", w.chain, "--only-log", "--supervised", "--json", "--listen", "127.0.0.1:0",
-		"--genesis", w.genesis(), "--folder", filepath.Join(w.folder, "observer"))
+		"--genesis", w.genesis(), "--folder", filepath.Join(w.folder, observerDir))
 	child.Stderr = os.Stderr
 	_, inErr := child.StdinPipe() // it ends with this process
 	output, outErr := child.StdoutPipe()
@@ -94,7 +100,7 @@ func (w *watcher) follow(ctx context.Context, p *watch.Port, oldest uint64) erro
 				p.Log.Error("the port's observer has failed", "error", lines.Text())
 			} else if first { // it keeps its address when it starts again in a new era
 				first = false
-				group.Go(func() error { return followAt(ctx, p, ready.URL, oldest) })
+				group.Go(func() error { return w.followAt(ctx, p, ready.URL) })
 			}
 		}
 		if err := child.Wait(); ctx.Err() == nil {
@@ -105,27 +111,36 @@ func (w *watcher) follow(ctx context.Context, p *watch.Port, oldest uint64) erro
 	return group.Wait()
 }
 
-func followAt(ctx context.Context, p *watch.Port, url string, oldest uint64) error {
+func (w *watcher) followAt(ctx context.Context, p *watch.Port, url string) error {
+	data, err := os.ReadFile(filepath.Join(w.folder, observerDir, layout.ChainGenesisFile))
+	if err != nil {
+		return err
+	}
+	inherited, _, err := authority.CutHeirs(data)
+	if err != nil {
+		return err
+	}
+	var heirs []app.Account
+	for _, h := range inherited {
+		heirs = append(heirs, h.Account)
+	}
 	observer, err := client.NewObserver(url, client.Options{})
 	if err != nil {
 		return err
 	}
 	defer observer.Close()
-	return p.Follow(ctx, observer, oldest)
+	return p.Follow(ctx, observer, heirs)
 }
 
-// together ends all with the first that ends.
-func together(ctx context.Context, tasks ...func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var group errgroup.Group
-	for _, task := range tasks {
-		group.Go(func() error {
-			defer cancel()
-			return task(ctx)
-		})
+// serveHealth answers until the server is closed.
+func serveHealth(address string, p *watch.Port) (io.Closer, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--admin: %w", err)
 	}
-	return group.Wait()
+	server := daemon.AdminServer(listener.Addr(), prometheus.NewRegistry(), p.Ready)
+	go func() { _ = server.Serve(listener) }() // a check that gets no answer has failed
+	return server, nil
 }
 
 // command completes that of a role.
@@ -133,6 +148,7 @@ func (w *watcher) command(cmd *cobra.Command, whose string, run func(context.Con
 	w.addFlags(cmd)
 	readKey := keyFlag(cmd, whose)
 	supervised := cmd.Flags().Bool("supervised", false, "exit when standard input closes")
+	admin := cmd.Flags().String("admin", "", "an `address` for /readyz, which gives 503 unless it is doing its whole job")
 	cmd.Args, cmd.Example = cobra.NoArgs, fmt.Sprintf("  harborline-port %s --key %[1]s.key --folder %[1]s --contract ADDRESS --rpc URL --genesis genesis.json", cmd.Use)
 	return cli.Plain(cmd, func(*cli.Invocation, []string) error {
 		if *supervised {
@@ -151,6 +167,13 @@ func (w *watcher) command(cmd *cobra.Command, whose string, run func(context.Con
 			return err
 		}
 		defer lock.Close()
+		if *admin != "" {
+			server, err := serveHealth(*admin, p)
+			if err != nil {
+				return err
+			}
+			defer server.Close()
+		}
 		ended = run(cmd.Context(), p, n, key)
 		return ended
 	})
@@ -169,8 +192,8 @@ func wardenCommand() *cobra.Command {
 				return err
 			}
 			defer warden.Client.Close()
-			oldest := warden.Record.Oldest()
-			return together(ctx, warden.Run, func(ctx context.Context) error { return w.follow(ctx, p, oldest) })
+			p.Records = []*watch.Record{warden.Record}
+			return watch.Together(ctx, warden.Run, func(ctx context.Context) error { return w.follow(ctx, p) })
 		})
 }
 
@@ -178,9 +201,9 @@ func guardianCommand() *cobra.Command {
 	var w watcher
 	return w.command(&cobra.Command{Use: "guardian", Short: "Veto each statement that a port's history does not bear out"}, "of the guardian",
 		func(ctx context.Context, p *watch.Port, _ *client.Network, key *ecdsa.PrivateKey) error {
-			return together(ctx, func(ctx context.Context) error { return p.Guard(ctx, key) }, func(ctx context.Context) error {
+			return watch.Together(ctx, func(ctx context.Context) error { return p.Guard(ctx, key) }, func(ctx context.Context) error {
 				for ctx.Err() == nil { // whoever can end its observer must not end the guardian
-					if err := w.follow(ctx, p, math.MaxUint64); err != nil {
+					if err := w.follow(ctx, p); err != nil {
 						p.Log.Error("every statement is vetoed until the port can be read again", "error", err)
 					}
 					select {
@@ -202,6 +225,6 @@ func relayCommand() *cobra.Command {
 		if cmd.Flags().Changed("least-tip") {
 			relay.LeastTip = leastTip
 		}
-		return together(ctx, relay.Run, func(ctx context.Context) error { return w.follow(ctx, p, math.MaxUint64) })
+		return watch.Together(ctx, relay.Run, func(ctx context.Context) error { return w.follow(ctx, p) })
 	})
 }

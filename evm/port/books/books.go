@@ -29,14 +29,19 @@ type place struct {
 	chain   app.ChainID
 }
 
-// Books are a port's, as far as its history has been applied. The zero value is not usable.
-type Books struct {
+// Position is how far a port has come.
+type Position struct {
 	// Entries counts those that the port has taken. Hash is their running hash, and Block that of the last one.
 	Entries, Block uint64
 	Hash           common.Hash
 	// Number is that of the statement which the port has last called for.
 	Number uint64
 	Closed bool
+}
+
+// Books are a port's, as far as its history has been applied. The zero value is not usable.
+type Books struct {
+	Position
 
 	created     bank.Asset // by the entry that is being taken
 	tokens      map[bank.Asset]port.Address
@@ -175,16 +180,11 @@ func (b *Books) payee(p place) port.Address {
 	return port.Address{}
 }
 
-// Wallets lists the accounts whose holdings would go to their first keys.
-func (b *Books) Wallets() []app.Account {
-	found := map[app.Account]bool{}
-	for p := range b.held {
-		_, isWallet := port.WalletOf(p.account)
-		if _, has := b.exits[p.account]; isWallet && !has {
-			found[p.account] = true
-		}
-	}
-	return slices.Collect(maps.Keys(found))
+// GoesToWallet reports whether an account's holdings would go to its first key, for want of any word on its exit.
+func (b *Books) GoesToWallet(account app.Account) bool {
+	_, isWallet := port.WalletOf(account)
+	_, has := b.exits[account]
+	return isWallet && !has
 }
 
 // Sheet returns the statement that is due, with its leaves.

@@ -3,6 +3,7 @@ package ethereum
 
 import (
 	_ "embed"
+	"encoding/binary"
 	"math/big"
 	"strings"
 
@@ -105,9 +106,21 @@ func (d Domain) Digest(s Statement) common.Hash {
 	return crypto.Keccak256Hash(must(digestForm.Pack(tag, new(big.Int).SetUint64(d.EthereumID), d.Contract, d.Network, s)))
 }
 
-// Hash is a leaf's in its tree.
+// Hash is a leaf's in its tree. It lays out the words of the contract's hashOf itself, since package abi would take most of a statement's time.
 func (l Leaf) Hash(isExit bool) common.Hash {
-	return crypto.Keccak256Hash(crypto.Keccak256(must(ABI.Methods["hashOf"].Inputs.Pack(isExit, l))))
+	var words [7 * 32]byte
+	end := func(word, bytes int) []byte { return words[32*(word+1)-bytes:] }
+	if isExit {
+		end(0, 1)[0] = 1
+	}
+	copy(end(1, 32), l.ID[:])
+	binary.BigEndian.PutUint64(end(2, 8), l.Nth)
+	copy(end(3, common.AddressLength), l.Token[:])
+	copy(end(4, common.AddressLength), l.To[:])
+	binary.BigEndian.PutUint64(end(5, 8), l.Amount)
+	binary.BigEndian.PutUint64(end(6, 8), l.Tip)
+	inner := crypto.Keccak256Hash(words[:])
+	return crypto.Keccak256Hash(inner[:])
 }
 
 // Tree is a Merkle tree as OpenZeppelin's MerkleProof checks it. It has the leaves' hashes first, and then each level above.

@@ -5,155 +5,185 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"slices"
-	"strings"
 	"time"
 
 	goethereum "github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
-
-	"harborline.example/harborline/evm/port"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
-// A transaction that no block has taken within raiseAfter is replaced by one that pays more, since a veto has only an hour.
-const raiseAfter, receiptPause = 45 * time.Second, 100 * time.Millisecond
-
-// AddressOf returns a key's.
-func AddressOf(key *ecdsa.PrivateKey) port.Address {
-	return port.Address(crypto.PubkeyToAddress(key.PublicKey))
-}
-
-// Sign returns the signature of a digest, in the form that wallets give.
-func Sign(key *ecdsa.PrivateKey, digest common.Hash) []byte {
-	signature := must(crypto.Sign(digest[:], key))
-	signature[crypto.RecoveryIDOffset] += 27
-	return signature
-}
-
-// Signer is the reverse of Sign. It fails for any signature that the contract would refuse.
-func Signer(digest common.Hash, signature []byte) (port.Address, bool) {
-	if len(signature) != crypto.SignatureLength {
-		return port.Address{}, false
-	}
-	signature = slices.Clone(signature)
-	signature[crypto.RecoveryIDOffset] -= 27
-	r, s := new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:64])
-	key, err := crypto.SigToPub(digest[:], signature)
-	if err != nil || !crypto.ValidateSignatureValues(signature[crypto.RecoveryIDOffset], r, s, true) {
-		return port.Address{}, false
-	}
-	return port.Address(crypto.PubkeyToAddress(*key)), true
-}
-
-// Send calls the contract, and waits until a block has the transaction. Nothing else may use the key meanwhile.
-func (c *Contract) Send(ctx context.Context, key *ecdsa.PrivateKey, method string, args ...any) error {
-	data, err := ABI.Pack(method, args...)
-	if err == nil {
-		_, err = Transact(ctx, c.Node, key, new(common.Address(c.Address)), data)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", method, err)
-	}
-	return nil
-}
-
-// Refund returns a deposit once the contract is closed.
-func (c *Contract) Refund(ctx context.Context, key *ecdsa.PrivateKey, number uint64, e port.Entry) error {
-	return c.Send(ctx, key, "refund", number, entryOf(e))
-}
+const (
+	// A transaction that no block has taken within raiseAfter is replaced by one that pays more, since a veto has only an hour.
+	raiseAfter = 45 * time.Second
+	// The pauses between two looks for it grow, since providers limit their rate.
+	firstLook, longestLook = 50 * time.Millisecond, 2 * time.Second
+	// Past highestTip, fees rise only to keep up with what the node suggests. Otherwise a node that stands still would cost a key all its ether.
+	highestTip = 200 * params.GWei
+	// highestFee is the most that go-ethereum passes on for one transaction.
+	highestFee = params.Ether
+)
 
 // Transact sends any transaction, and waits for its success. Without an address it creates a contract. It takes the key's first
-// free nonce in a block, so it replaces what an earlier process has left waiting.
+// free nonce in a block, so it replaces what an earlier process has left waiting. Nothing else may use the key meanwhile.
+//
+// Once the transaction may be out, no failure of the node ends the wait: only ctx does, or a block that has used the nonce.
 func Transact(ctx context.Context, node *ethclient.Client, key *ecdsa.PrivateKey, to *common.Address, data []byte) (*types.Receipt, error) {
-	from := common.Address(AddressOf(key))
-	gas, err := node.EstimateGas(ctx, goethereum.CallMsg{From: from, To: to, Data: data})
-	if err != nil {
-		return nil, explain(err)
-	}
-	id, idErr := node.ChainID(ctx)
-	nonce, nonceErr := node.NonceAt(ctx, from, nil)
-	if err := errors.Join(idErr, nonceErr); err != nil {
+	s := &sending{node: node, key: key, from: common.Address(AddressOf(key))}
+	if err := s.begin(ctx, to, data); err != nil {
 		return nil, err
 	}
-	tx := &types.DynamicFeeTx{ChainID: id, Nonce: nonce, Gas: gas + gas/4, To: to, Data: data, GasTipCap: new(big.Int), GasFeeCap: new(big.Int)}
-	for sent := []common.Hash(nil); ; {
-		if err := raiseFees(ctx, node, tx); err != nil {
-			return nil, err
-		}
-		signed := types.MustSignNewTx(key, types.LatestSignerForChainID(id), tx)
-		refusal := node.SendTransaction(ctx, signed)
-		sent = append(sent, signed.Hash())
-		if refusal != nil && len(sent) == 1 && !strings.Contains(refusal.Error(), "underpriced") {
-			return nil, fmt.Errorf("sending from %s: %w", from, refusal)
-		}
-		if receipt, err := await(ctx, node, from, nonce, sent); receipt != nil || err != nil {
+	for {
+		refusal := s.offer(ctx)
+		if len(s.sent) == 0 {
+			return nil, fmt.Errorf("sending from %s: %w", s.from, refusal)
+		} else if receipt, err := s.await(ctx); receipt != nil || err != nil {
 			return receipt, err
 		}
+		slog.Warn("no block has taken a transaction yet", "hash", s.sent[len(s.sent)-1], "tip_wei", s.tx.GasTipCap, "refusal", refusal)
 	}
 }
 
-// raiseFees offers what the node suggests, and at least the eighth more that lets a transaction replace another.
-func raiseFees(ctx context.Context, node *ethclient.Client, tx *types.DynamicFeeTx) error {
-	tip, tipErr := node.SuggestGasTipCap(ctx)
-	price, priceErr := node.SuggestGasPrice(ctx)
-	if err := errors.Join(tipErr, priceErr); err != nil {
+// sending is one transaction on its way into a block.
+type sending struct {
+	node *ethclient.Client
+	key  *ecdsa.PrivateKey
+	from common.Address
+	tx   types.DynamicFeeTx
+	sent []common.Hash // the forms of it that may be out
+}
+
+func (s *sending) begin(ctx context.Context, to *common.Address, data []byte) (err error) {
+	s.tx = types.DynamicFeeTx{To: to, Data: data, GasTipCap: new(big.Int), GasFeeCap: new(big.Int)}
+	gas, err := Ask(ctx, func(ctx context.Context) (uint64, error) {
+		return s.node.EstimateGas(ctx, goethereum.CallMsg{From: s.from, To: to, Data: data})
+	})
+	if s.tx.Gas = gas + gas/4; err != nil {
+		return explain(err)
+	} else if s.tx.ChainID, err = Ask(ctx, s.node.ChainID); err != nil {
 		return err
 	}
-	atLeast := func(old, wanted *big.Int) *big.Int {
-		return slices.MaxFunc([]*big.Int{wanted, new(big.Int).Add(old, new(big.Int).Rsh(old, 3))}, (*big.Int).Cmp)
-	}
-	tx.GasTipCap, tx.GasFeeCap = atLeast(tx.GasTipCap, tip), atLeast(tx.GasFeeCap, price.Add(price.Lsh(price, 1), tip))
-	return nil
+	s.tx.Nonce, err = Ask(ctx, s.nextNonce)
+	return err
 }
 
-// await returns nothing if the nonce is still free after raiseAfter.
-func await(ctx context.Context, node *ethclient.Client, from common.Address, nonce uint64, sent []common.Hash) (*types.Receipt, error) {
-	for until := time.Now().Add(raiseAfter); ; time.Sleep(receiptPause) {
-		next, err := node.NonceAt(ctx, from, nil)
-		if err != nil {
-			return nil, err
+func (s *sending) nextNonce(ctx context.Context) (uint64, error) {
+	return s.node.NonceAt(ctx, s.from, nil)
+}
+
+// offer sends the transaction with higher fees. It outbids at once what waits with the same nonce, so a restart loses no raise.
+func (s *sending) offer(ctx context.Context) error {
+	m, err := askMarket(ctx, s.node, s.from)
+	if err != nil {
+		return err
+	} else if len(s.sent) == 0 && m.most(s.tx.Gas).Cmp(m.price) < 0 {
+		return fmt.Errorf("%d gas at %d wei cost more than the key's %d wei, or than the limit of one ether", s.tx.Gas, m.price, m.balance)
+	}
+	for m.raise(&s.tx); ; {
+		signed := types.MustSignNewTx(s.key, types.LatestSignerForChainID(s.tx.ChainID), &s.tx)
+		mayBeOut := false
+		_, refusal := Ask(ctx, func(ctx context.Context) (_ struct{}, err error) {
+			err = s.node.SendTransaction(ctx, signed)
+			// Only the node's own answer is a refusal, and some are what it says of a transaction that it has taken before.
+			_, answered := errors.AsType[rpc.Error](err)
+			known := says(err, "already", "known transaction", "nonce too low", "oldnonce")
+			if mayBeOut = mayBeOut || !answered || known; known || isOutbid(err) {
+				return struct{}{}, final{err}
+			}
+			return struct{}{}, err
+		})
+		if mayBeOut && !slices.Contains(s.sent, signed.Hash()) {
+			s.sent = append(s.sent, signed.Hash())
 		}
-		for i := 0; next > nonce && i < len(sent); i++ {
-			if receipt, _ := node.TransactionReceipt(ctx, sent[i]); receipt != nil && receipt.Status == types.ReceiptStatusSuccessful {
+		if !isOutbid(refusal) || !m.raise(&s.tx) {
+			return refusal
+		}
+	}
+}
+
+func isOutbid(err error) bool { return says(err, "underpriced", "replacementnotallowed") }
+
+// market is what gas costs, and what a key has. All is in wei.
+type market struct{ tip, price, balance *big.Int }
+
+func askMarket(ctx context.Context, node *ethclient.Client, from common.Address) (m market, err error) {
+	if m.tip, err = Ask(ctx, node.SuggestGasTipCap); err != nil {
+		return m, err
+	} else if m.price, err = Ask(ctx, node.SuggestGasPrice); err != nil {
+		return m, err
+	}
+	m.balance, err = Ask(ctx, func(ctx context.Context) (*big.Int, error) { return node.BalanceAt(ctx, from, nil) })
+	return m, err
+}
+
+// first is the price of gas that a new transaction allows, with room for the base fee to rise.
+func (m market) first() *big.Int { return new(big.Int).Add(new(big.Int).Lsh(m.price, 1), m.tip) }
+
+// most is the highest price of gas that a node takes from this key.
+func (m market) most(gas uint64) *big.Int {
+	return new(big.Int).Div(lower(m.balance, big.NewInt(highestFee)), new(big.Int).SetUint64(gas))
+}
+
+// raise offers what the node suggests, and at least the eighth more that lets a transaction replace another. It reports whether it could.
+func (m market) raise(tx *types.DynamicFeeTx) bool {
+	if tx.GasTipCap.Cmp(higher(m.tip, big.NewInt(highestTip))) >= 0 && tx.GasFeeCap.Cmp(m.price) >= 0 {
+		return false
+	}
+	more := func(old *big.Int) *big.Int {
+		return new(big.Int).Add(old, higher(new(big.Int).Rsh(old, 3), common.Big1))
+	}
+	feeCap := lower(higher(more(tx.GasFeeCap), m.first()), m.most(tx.Gas))
+	if feeCap.Cmp(tx.GasFeeCap) <= 0 {
+		return false
+	}
+	tx.GasTipCap, tx.GasFeeCap = lower(higher(more(tx.GasTipCap), m.tip), feeCap), feeCap
+	return true
+}
+
+func lower(a, b *big.Int) *big.Int  { return slices.MinFunc([]*big.Int{a, b}, (*big.Int).Cmp) }
+func higher(a, b *big.Int) *big.Int { return slices.MaxFunc([]*big.Int{a, b}, (*big.Int).Cmp) }
+
+// await returns nothing if the transaction's fate is still unknown after raiseAfter. A node may show the nonce as used before it has
+// the receipt, so it must deny every receipt for that long before the transaction counts as replaced.
+func (s *sending) await(ctx context.Context) (*types.Receipt, error) {
+	since, used := time.Now(), false
+	for pause := firstLook; ; pause = min(2*pause, longestLook) {
+		next, err := askOnce(ctx, s.nextNonce)
+		if err == nil && next > s.tx.Nonce {
+			if !used {
+				since, used = time.Now(), true
+			}
+			switch receipt, err := s.receipt(ctx); {
+			case receipt != nil && receipt.Status == types.ReceiptStatusSuccessful:
 				return receipt, nil
-			} else if receipt != nil {
+			case receipt != nil:
 				return nil, fmt.Errorf("the transaction %s has reverted", receipt.TxHash)
+			case err == nil && time.Since(since) >= raiseAfter:
+				return nil, fmt.Errorf("another transaction of %s has taken the place of %s", s.from, s.sent[len(s.sent)-1])
 			}
 		}
-		if time.Now().After(until) && next > nonce {
-			return nil, fmt.Errorf("another transaction of %s has taken its place", from)
-		} else if time.Now().After(until) {
+		if time.Since(since) >= raiseAfter+2*longestLook || (!used && time.Since(since) >= raiseAfter) {
 			return nil, nil
+		} else if !outlasts(ctx, pause) {
+			return nil, fmt.Errorf("a block may still take the transaction, as one of %v: %w", s.sent, ctx.Err())
 		}
 	}
 }
 
-// explain names the contract's own errors.
-func explain(err error) error {
-	data, _ := ethclient.RevertErrorData(err)
-	if len(data) < 4 {
-		return err
+// receipt returns nothing if the node has denied each of those that were sent.
+func (s *sending) receipt(ctx context.Context) (_ *types.Receipt, failure error) {
+	for _, hash := range slices.Backward(s.sent) {
+		receipt, err := askOnce(ctx, func(ctx context.Context) (*types.Receipt, error) { return s.node.TransactionReceipt(ctx, hash) })
+		if err == nil {
+			return receipt, nil
+		} else if !errors.Is(err, goethereum.NotFound) {
+			failure = err
+		}
 	}
-	known, unknown := ABI.ErrorByID([4]byte(data))
-	if unknown != nil {
-		return err
-	}
-	values, _ := known.Inputs.Unpack(data[4:]) // its name says enough
-	return fmt.Errorf("the contract refuses: %s%v", known.Name, values)
-}
-
-// Try returns a call's bytes, if it would succeed from a key.
-func (v *View) Try(key *ecdsa.PrivateKey, method string, args ...any) ([]byte, error) {
-	if v.Err != nil {
-		return nil, v.Err
-	}
-	call := goethereum.CallMsg{From: common.Address(AddressOf(key)), To: new(common.Address(v.Address)), Data: must(ABI.Pack(method, args...))}
-	if _, err := v.Node.CallContract(v.ctx, call, v.Block.Number); err != nil {
-		return nil, fmt.Errorf("%s: %w", method, explain(err))
-	}
-	return call.Data, nil
+	return nil, failure
 }

@@ -1,4 +1,3 @@
-// Package watch has those who watch both sides of a port: wardens, the guardian and relays. Each computes the statements itself.
 package watch
 
 import (
@@ -6,8 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"sync"
+	"maps"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,30 +17,15 @@ import (
 	"harborline.example/harborline/evm/port/ethereum"
 )
 
-// Port is both sides of one.
-type Port struct {
-	Chain    string
-	Contract *ethereum.Contract
-	Domain   ethereum.Domain
-	// Folder gets the statements' leaves.
-	Folder string
-	// Pause is the time between two looks at Ethereum.
-	Pause time.Duration
-	Log   *slog.Logger
-
-	mu      sync.Mutex
-	history *history // nil until it has caught up
-}
-
-// history is what one reading of a port's history has found. A recovery starts a new one.
+// history is what a reading had found by some slot. It never changes, so roles use it without a lock.
 type history struct {
-	observer *client.Observer
-	books    *books.Books
-	marks    map[uint64]mark // by number
-	newest   *books.Sheet
-	// signers have signed the newest.
-	signers map[port.Address][]byte
-	until   client.Slot
+	*reading
+	until client.Slot
+	books.Position
+	withdrawals []ethereum.Leaf
+	marks       map[uint64]mark // by number
+	// signatures are what each warden has last given for the newest statement. They have not been checked.
+	signatures map[port.Address][]byte
 }
 
 // mark is a statement, with the point at which it was due.
@@ -53,151 +36,166 @@ type mark struct {
 	withdrawals int
 }
 
-// errBehind says that the port's history has not been read to its end.
-var errBehind = errors.New("the port's observer has not caught up")
-
-// look runs a function on the history, which does not change meanwhile.
-func (p *Port) look(use func(*history)) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.history == nil {
-		return errBehind
-	}
-	use(p.history)
-	return nil
+// reading is one pass over a port's history. A recovery starts a new one.
+type reading struct {
+	observer *client.Observer
+	doubted  doubts
 }
 
-// Follow reads the port's history until ctx ends or it proves unsound. Statements cost time for each account, so it leaves out those
-// before both the number oldest and the accepted one.
-func (p *Port) Follow(ctx context.Context, observer *client.Observer, oldest uint64) error {
-	return p.repeat(ctx, "reading the port", func() error {
-		err := p.followOnce(ctx, observer, oldest)
-		if errors.Is(err, books.ErrUnsound) {
-			return stop{err}
-		}
-		return err
+// follower makes a reading.
+type follower struct {
+	*Port
+	next  history
+	books *books.Books
+	// oldest is the first statement that it computes, since each costs time for every account.
+	oldest uint64
+}
+
+// Follow reads the port's history until ctx ends or it proves unsound. heirs are the accounts whose keys are in the chain's genesis data.
+func (p *Port) Follow(ctx context.Context, observer *client.Observer, heirs []app.Account) error {
+	reader := &task{Port: p, what: "reading the port"}
+	return Together(ctx, p.every(p.Pause, "keeping the statements' leaves", p.keepLeaves), func(ctx context.Context) error {
+		return reader.repeat(ctx, p.Pause, func(ctx context.Context) error {
+			f := &follower{Port: p, next: history{reading: &reading{observer: observer}, marks: map[uint64]mark{}}, books: books.New()}
+			f.doubt(heirs...)
+			err := f.read(ctx, func() { reader.note(nil) })
+			if errors.Is(err, books.ErrUnsound) {
+				return stop{err}
+			}
+			return err
+		})
 	})
 }
 
-func (p *Port) followOnce(ctx context.Context, observer *client.Observer, oldest uint64) error {
-	defer func() { p.mu.Lock(); p.history = nil; p.mu.Unlock() }()
-	now, err := p.checkObserver(ctx, observer)
+func (f *follower) read(ctx context.Context, caughtUp func()) error {
+	defer f.history.Store(nil)
+	now, err := f.checkObserver(ctx)
 	if err != nil {
 		return err
 	}
-	view := p.Contract.Final(ctx)
-	oldest = min(oldest, ethereum.Read[ethereum.Statement](view, "getAccepted").Number) // a failure only costs time
-	h := &history{observer: observer, books: books.New(), marks: map[uint64]mark{}}
-	for span, err := range observer.Follow(ctx, p.Chain, "1") {
+	final, err := f.Contract.Final(ctx).State()
+	if err != nil {
+		return err
+	}
+	f.oldest = final.Accepted.Number
+	for _, record := range f.Records {
+		f.oldest = min(f.oldest, record.oldest())
+	}
+	for span, err := range f.next.observer.Follow(ctx, f.Chain, "1") {
 		if err == nil {
-			p.mu.Lock()
-			if err = p.apply(h, span, oldest); err == nil && h.until >= now {
-				p.history = h
-			}
-			p.mu.Unlock()
+			err = f.apply(ctx, span)
 		}
 		if err != nil {
 			return err
+		} else if span.Until >= now {
+			f.history.Store(new(f.next))
+			caughtUp()
 		}
 	}
 	return nil
 }
 
 // checkObserver returns its newest slot.
-func (p *Port) checkObserver(ctx context.Context, observer *client.Observer) (client.Slot, error) {
+func (f *follower) checkObserver(ctx context.Context) (client.Slot, error) {
 	var status port.Status
-	read, err := observer.Read(ctx, client.ReadOptions{}, client.Query{Chain: p.Chain, Name: port.QueryPort})
+	read, err := f.next.observer.Read(ctx, client.ReadOptions{}, client.Query{Chain: f.Chain, Name: port.QueryPort})
 	if err == nil {
 		err = read.Readings[0].Decode(&status)
 	}
 	if err != nil {
 		return 0, err
-	} else if status.Contract != p.Domain.Contract || status.EthereumID != p.Domain.EthereumID {
+	} else if status.Contract != f.Domain.Contract || status.EthereumID != f.Domain.EthereumID {
 		return 0, stop{fmt.Errorf("%s is the port of the contract %s on Ethereum's chain %d, and not of %s on %d",
-			p.Chain, status.Contract, status.EthereumID, p.Domain.Contract, p.Domain.EthereumID)}
+			f.Chain, status.Contract, status.EthereumID, f.Domain.Contract, f.Domain.EthereumID)}
 	}
 	return read.Slot, nil
 }
 
-func (p *Port) apply(h *history, span *client.Span, oldest uint64) error {
-	for _, o := range span.Outcomes {
+func (f *follower) apply(ctx context.Context, span *client.Span) error {
+	for i := range span.Outcomes {
+		o := &span.Outcomes[i]
 		if o.Reason != (client.Reason{}) {
 			continue
-		}
-		err := h.books.Apply(common.Hash(o.ID), o.Events, func() (err error) {
-			if h.newest, h.signers = nil, map[port.Address][]byte{}; h.books.Number < oldest {
-				return nil
-			} else if h.newest, err = h.books.Sheet(); err != nil {
-				return err
-			}
-			h.marks[h.books.Number] = mark{h.newest.Statement, o.Slot, o.Time, len(h.newest.Withdrawals)}
-			return publish(p.Folder, h.newest)
-		})
-		if err != nil {
+		} else if err := f.books.Apply(common.Hash(o.ID), o.Events, func() error { return f.state(ctx, o, span.Next) }); err != nil {
 			return err
 		}
-		p.collectSignatures(h, o.Events)
+		f.collectSignatures(o)
+		f.noteKeys(o)
 	}
-	h.until = span.Until
+	f.next.until, f.next.Position, f.next.withdrawals = span.Until, f.books.Position, f.books.Withdrawals()
 	return nil
 }
 
-func (p *Port) collectSignatures(h *history, events []app.Event) {
-	for _, event := range events {
-		var s port.Signature
-		if event.Name != port.EventSign || json.Unmarshal(event.Data, &s) != nil || h.newest == nil || s.Number != h.newest.Statement.Number {
-			continue
-		}
-		if signer, ok := ethereum.Signer(p.Domain.Digest(h.newest.Statement), s.Signature); ok {
-			h.signers[signer] = s.Signature
-		}
+// state computes the statement that is due.
+func (f *follower) state(ctx context.Context, o *client.ChainOutcome, cursor string) error {
+	if f.next.signatures = nil; f.books.Number < f.oldest {
+		return nil
+	} else if err := f.awaitEthereum(ctx, cursor); err != nil {
+		return err
 	}
+	sheet, err := f.books.Sheet()
+	if err != nil {
+		return err
+	}
+	f.publish(sheet)
+	f.next.marks = maps.Clone(f.next.marks)
+	f.next.marks[f.books.Number] = mark{sheet.Statement, o.Slot, o.Time, len(sheet.Withdrawals)}
+	return nil
 }
 
-// stop is a failure that no repetition mends.
-type stop struct{ error }
-
-func (s stop) Unwrap() error { return s.error }
-
-// IsForGood reports whether an error of this package needs an operator.
-func IsForGood(err error) bool {
-	_, is := errors.AsType[stop](err)
-	return is
-}
-
-// repeat takes a step until ctx ends or it returns a stop. It logs each new failure once.
-func (p *Port) repeat(ctx context.Context, what string, step func() error) error {
-	for last := ""; ; {
-		switch err := step(); {
-		case ctx.Err() != nil:
-			return nil
-		case IsForGood(err):
-			return err
-		case err == nil && last != "":
-			last = ""
-			p.Log.Info(what + " works again")
-		case err != nil && err.Error() != last && !errors.Is(err, errBehind):
-			last = err.Error()
-			p.Log.Warn(what+" has failed, and will be tried again", "error", err)
+// awaitEthereum waits until the node has the entries that the port has taken. Stolen keys can report any number of entries that call
+// for statements. The contract would take none of those, so no time, memory or disk is spent on them.
+func (f *follower) awaitEthereum(ctx context.Context, cursor string) error {
+	check := func(ctx context.Context) error {
+		return checkHash(f.Contract.Latest(ctx), f.books.Entries, f.books.Hash)
+	}
+	if check(ctx) == nil {
+		return nil
+	}
+	waiting, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() { // a recovery may take the entries back
+		for _, err := range f.next.observer.Follow(waiting, f.Chain, cursor) {
+			if err != nil {
+				end(err)
+			}
 		}
+	}()
+	t := &task{Port: f.Port, what: "finding the port's entries on Ethereum"}
+	defer t.end()
+	for {
 		select {
-		case <-ctx.Done():
-		case <-time.After(p.Pause):
+		case <-waiting.Done():
+			return context.Cause(waiting)
+		case <-time.After(f.Pause):
+		}
+		err := check(ctx)
+		if t.note(err); err == nil {
+			return nil
 		}
 	}
 }
 
-// stepPatience bounds a step, so that a node which never answers does not end a role.
-const stepPatience = 10 * time.Minute
+func checkHash(view *ethereum.View, entries uint64, hash common.Hash) error {
+	switch shown, err := view.HashAfter(entries); {
+	case err != nil:
+		return err
+	case shown == common.Hash{}:
+		return fmt.Errorf("the Ethereum node lacks entry %d: the node is behind, or wardens have lied", entries)
+	case shown != hash:
+		return fmt.Errorf("the port and the Ethereum node differ on the first %d entries: the node is wrong, or wardens have lied", entries)
+	}
+	return nil
+}
 
-// act is repeat for a role.
-func (p *Port) act(ctx context.Context, what string, step func(context.Context) error) error {
-	return p.repeat(ctx, what, func() error {
-		ctx, cancel := context.WithTimeout(ctx, stepPatience)
-		defer cancel()
-		if err := step(ctx); err != nil {
-			return err
+func (f *follower) collectSignatures(o *client.ChainOutcome) {
+	for _, event := range o.Events {
+		var s port.Signature
+		if event.Name == port.EventSign && json.Unmarshal(event.Data, &s) == nil && s.Number == f.books.Number {
+			warden, _ := port.WalletOf(o.Signer) // the port takes that call from no other key
+			signatures := map[port.Address][]byte{}
+			maps.Copy(signatures, f.next.signatures)
+			signatures[warden], f.next.signatures = s.Signature, signatures
 		}
-		return p.tidy(ctx)
-	})
+	}
 }

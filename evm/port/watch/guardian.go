@@ -5,35 +5,94 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port/ethereum"
 )
+
+const (
+	// staleAfter is how long the guardian may go without news from either side before it warns. It is ten of Ethereum's slots.
+	staleAfter = 2 * time.Minute
+	// reserveGas is enough for about ten vetoes.
+	reserveGas = 1_000_000
+	// pausesPerCheck spares a provider's quota, since the guardian's health changes slowly.
+	pausesPerCheck = 5
+)
+
+// guardian has a task for its vetoes, which waits for nothing but Ethereum, and others that say whether it could make one.
+type guardian struct {
+	*Port
+	key   *ecdsa.PrivateKey
+	sawAt time.Time   // when it was last up to date on the port
+	goal  client.Slot // its observer's slot then
+}
 
 // Guard vetoes each proposed statement that is not the one which it has computed. It needs nothing of Harborline for that: a
 // statement that it still cannot compute after half of the delay is vetoed too, which only costs time.
 func (p *Port) Guard(ctx context.Context, key *ecdsa.PrivateKey) error {
-	return p.act(ctx, "the guardian's work", func(ctx context.Context) error {
-		view := p.Contract.Latest(ctx)
-		guardian, since := ethereum.Read[common.Address](view, "guardian"), ethereum.Read[uint64](view, "proposedAt")
-		proposed, delay := ethereum.Read[ethereum.Statement](view, "getProposed"), view.Number("delay")
-		if view.Err == nil && guardian != common.Address(ethereum.AddressOf(key)) {
-			return fmt.Errorf("the guardian is %s, and this key is %s", guardian, ethereum.AddressOf(key))
-		} else if since == 0 || ethereum.Read[bool](view, "closed") || view.Err != nil {
-			return view.Err
+	g := &guardian{Port: p, key: key, sawAt: time.Now()}
+	return Together(ctx, p.every(p.Pause, "the guardian's work", g.step),
+		p.every(pausesPerCheck*p.Pause, "the guardian's check of its node and key", g.checkEthereum),
+		p.every(pausesPerCheck*p.Pause, "the guardian's check of its observer", g.checkSight))
+}
+
+func (g *guardian) step(ctx context.Context) error {
+	view := g.Contract.Latest(ctx)
+	state, err := view.State()
+	if err != nil {
+		return err
+	} else if own := ethereum.AddressOf(g.key); state.Guardian != own {
+		return fmt.Errorf("the guardian is %s, and this key is %s", state.Guardian, own)
+	} else if why := g.objection(view, state); why != nil {
+		g.Log.Error("vetoing a statement", "number", state.Proposed.Number, "why", why)
+		g.failing.Add(1) // until a block has the veto
+		defer g.failing.Add(-1)
+		return g.Contract.Send(ctx, g.key, "veto", state.Proposed.Number)
+	}
+	return nil
+}
+
+// objection goes by the later of two clocks, since its node's may have stopped since the proposal.
+func (g *guardian) objection(view *ethereum.View, state *ethereum.State) error {
+	if state.Proposed == nil {
+		return nil
+	}
+	var own mark
+	h, behind := g.known()
+	if behind == nil {
+		own = h.marks[state.Proposed.Number]
+	}
+	switch {
+	case own.Statement == *state.Proposed:
+		return nil
+	case own.Statement.Number != 0:
+		return errors.New("it is not what the port's history gives")
+	case max(view.Block.Time, uint64(time.Now().Unix())) >= state.ProposedAt+state.Delay/2:
+		return errors.Join(errors.New("it could not be checked in time"), behind)
+	}
+	return nil
+}
+
+func (g *guardian) checkEthereum(ctx context.Context) error {
+	view := g.Contract.Latest(ctx)
+	if made := time.Unix(int64(view.Block.Time), 0).UTC(); view.Err == nil && time.Since(made) > staleAfter {
+		return fmt.Errorf("the Ethereum node has had no block since %s, so a false statement may pass unseen", made.Format(time.RFC3339))
+	} else if view.Err != nil {
+		return view.Err
+	}
+	return g.Contract.CheckFunds(ctx, g.key, reserveGas)
+}
+
+// checkSight allows its reading of the port to be a little behind its observer.
+func (g *guardian) checkSight(ctx context.Context) error {
+	if h, err := g.known(); err == nil {
+		if at, err := h.observer.Position(ctx); err == nil && at.Current && h.until >= min(g.goal, at.Slot) {
+			g.sawAt, g.goal = time.Now(), at.Slot
 		}
-		var own mark
-		var known bool
-		err := p.look(func(h *history) { own, known = h.marks[proposed.Number] })
-		if own.Statement == proposed || (!known && view.Block.Time < since+delay/2) {
-			return nil
-		}
-		why := errors.New("it is not what the port's history gives")
-		if !known {
-			why = errors.Join(errors.New("it could not be checked in time"), err)
-		}
-		p.Log.Error("vetoing a statement", "number", proposed.Number, "why", why)
-		return p.Contract.Send(ctx, key, "veto", proposed.Number)
-	})
+	}
+	if time.Since(g.sawAt) < staleAfter {
+		return nil
+	}
+	return fmt.Errorf("it has not been up to date on the port since %s, so it will veto true statements too", g.sawAt.UTC().Format(time.RFC3339))
 }

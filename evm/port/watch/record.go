@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/client"
@@ -24,6 +25,7 @@ type Record struct {
 	// Reconciled is the number of an accepted statement whose difference from the history the operator has dealt with.
 	Reconciled uint64 `json:"reconciled,omitempty"`
 	path       string
+	mu         sync.Mutex // between its warden, who alone changes it, and a follower
 }
 
 // ErrDiffers is why a warden stops.
@@ -44,16 +46,23 @@ func ReadRecord(path string) (*Record, error) {
 	return r, nil
 }
 
-// Oldest is the number of the first statement that the warden has to compute.
-func (r *Record) Oldest() uint64 {
+// oldest is the number of the first statement that the warden has to compute.
+func (r *Record) oldest() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.Signed.Statement.Number == 0 {
 		return math.MaxUint64
 	}
 	return r.Signed.Statement.Number
 }
 
-// note comes before a signature leaves.
-func (r *Record) note(m mark) error {
+// note comes before a signature leaves. It fails once the mark's reading has ended, since the next may have asked for the oldest already.
+func (r *Record) note(m mark, p *Port, from *reading) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h, err := p.known(); err != nil || h.reading != from {
+		return errBehind
+	}
 	r.Signed = m
 	return r.write()
 }
@@ -100,24 +109,24 @@ func (r *Record) lost() error {
 
 // Lost returns the accepted statement's number, and those of its withdrawals that the port's history lacks. It waits for that history.
 func (p *Port) Lost(ctx context.Context) (accepted uint64, lost []ethereum.Leaf, _ error) {
-	kept := map[ethereum.Leaf]bool{}
-	for ctx.Err() == nil && p.look(func(h *history) {
-		for _, leaf := range h.books.Withdrawals() {
-			kept[leaf] = true
-		}
-	}) != nil {
+	h, err := p.known()
+	for ; err != nil && ctx.Err() == nil; h, err = p.known() {
 		time.Sleep(p.Pause)
 	}
-	if ctx.Err() != nil {
+	if err != nil {
 		return 0, nil, nil
 	}
-	view := p.Contract.Latest(ctx)
-	statement := ethereum.Read[ethereum.Statement](view, "getAccepted")
-	if view.Err == nil && ethereum.Read[uint64](view, "proposedAt") != 0 {
-		return 0, nil, errors.New("a statement is proposed, which may have further withdrawals: wait until it is accepted or vetoed")
-	} else if view.Err != nil {
-		return 0, nil, view.Err
+	kept := map[ethereum.Leaf]bool{}
+	for _, leaf := range h.withdrawals {
+		kept[leaf] = true
 	}
+	state, err := p.Contract.Latest(ctx).State()
+	if err != nil {
+		return 0, nil, err
+	} else if state.Proposed != nil {
+		return 0, nil, errors.New("a statement is proposed, which may have further withdrawals: wait until it is accepted or vetoed")
+	}
+	statement := state.Accepted
 	sheet, err := ReadLeaves(filepath.Join(p.Folder, LeavesDir), statement)
 	if err != nil {
 		return 0, nil, err

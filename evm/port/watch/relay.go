@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"errors"
-	"maps"
 	"slices"
 
 	"harborline.example/harborline/evm/port"
@@ -26,85 +25,112 @@ type Relay struct {
 	leaves []ethereum.Leaf
 	tree   ethereum.Tree
 	open   []int // the leaves that it would claim, and that no final block has paid
+	// refused have failed when they were tried, as when a token bars a payee. Each is tried again with the next statement.
+	refused map[int]bool
 }
 
 // Run ends with ctx.
 func (r *Relay) Run(ctx context.Context) error {
-	return r.act(ctx, "the relay's work", func(ctx context.Context) error { return cmp.Or(r.advance(ctx), r.claim(ctx)) })
+	return r.every(r.Pause, "the relay's work", func(ctx context.Context) error { return cmp.Or(r.advance(ctx), r.claim(ctx)) })(ctx)
 }
 
 func (r *Relay) advance(ctx context.Context) error {
 	view := r.Contract.Latest(ctx)
-	since, next, threshold := ethereum.Read[uint64](view, "proposedAt"), ethereum.Read[uint64](view, "nextNumber"), ethereum.Read[uint64](view, "threshold")
-	wardens, delay := view.Wardens(), view.Number("delay")
-	if ethereum.Read[bool](view, "closed") || view.Err != nil {
-		return view.Err
-	}
-	var own mark
-	var signers map[port.Address][]byte
-	if err := r.look(func(h *history) { own, signers = h.marks[h.books.Number], maps.Clone(h.signers) }); err != nil || own.Statement.Number != next {
+	state, err := view.State()
+	if err != nil || state.Closed {
 		return err
 	}
-	if since != 0 { // it helps no statement but its own, so that a guardian who is late still has a chance
-		if view.Block.Time < since+delay || ethereum.Read[ethereum.Statement](view, "getProposed") != own.Statement {
-			return view.Err
+	h, err := r.known()
+	if err != nil {
+		return err
+	}
+	own := h.marks[h.Number].Statement
+	if own.Number != state.NextNumber {
+		return nil
+	} else if state.Proposed != nil { // it helps no statement but its own, so that a guardian who is late still has a chance
+		if view.Block.Time < state.ProposedAt+state.Delay || *state.Proposed != own {
+			return nil
 		}
 		return r.Contract.Send(ctx, r.Key, "accept")
 	}
 	var signatures [][]byte
-	for _, warden := range wardens {
-		if signature, has := signers[warden]; has {
-			signatures = append(signatures, signature)
+	for _, warden := range state.Wardens {
+		if signer, ok := ethereum.Signer(r.Domain.Digest(own), h.signatures[warden]); ok && signer == warden {
+			signatures = append(signatures, h.signatures[warden])
 		}
 	}
-	if uint64(len(signatures)) < threshold {
+	if uint64(len(signatures)) < state.Threshold {
 		return nil
 	}
-	return r.Contract.Send(ctx, r.Key, "propose", own.Statement, signatures[:threshold])
+	return r.Contract.Send(ctx, r.Key, "propose", own, signatures[:state.Threshold])
 }
 
-// claim keeps each token's withdrawals in order, so that small ones cannot keep a large one from the cap.
 func (r *Relay) claim(ctx context.Context) error {
 	if r.LeastTip == nil {
 		return nil
 	}
-	view, final := r.Contract.Latest(ctx), r.Contract.Final(ctx)
-	if accepted := ethereum.Read[ethereum.Statement](view, "getAccepted"); view.Err != nil {
-		return view.Err
-	} else if err := r.turnTo(accepted); err != nil {
+	b := batch{Relay: r, view: r.Contract.Latest(ctx), final: r.Contract.Final(ctx), rooms: map[port.Address]*ethereum.Room{}}
+	state, err := b.view.State()
+	if err != nil {
+		return err
+	} else if err := r.turnTo(state.Accepted); err != nil {
 		return err
 	}
-	var calls [][]byte
-	var failures []error
-	rooms := map[port.Address]ethereum.Room{}
-	r.open = slices.DeleteFunc(r.open, func(at int) bool {
-		leaf := r.leaves[at]
-		if _, known := rooms[leaf.Token]; !known {
-			rooms[leaf.Token] = view.Room(leaf.Token)
+	r.open = slices.DeleteFunc(r.open, func(at int) (isPaid bool) {
+		if err == nil && len(b.calls) < claimsAtOnce && !r.refused[at] {
+			isPaid, err = b.consider(at)
 		}
-		room := rooms[leaf.Token]
-		if len(calls) == claimsAtOnce || room.Out == 0 {
-			return false
-		}
-		switch owed := view.Owed(leaf, false); {
-		case owed == 0:
-			return final.Owed(leaf, false) == 0
-		case owed > room.Cap: // the cap has been lowered, so its payee takes it in parts
-		case owed > room.Out:
-			room.Out = 0
-		default: // a token may refuse one payee, which must not fail the others
-			call, err := view.Try(r.Key, "claim", leaf, r.tree.Proof(at))
-			if failures = append(failures, err); err == nil {
-				calls, room.Out = append(calls, call), room.Out-owed
-			}
-		}
-		rooms[leaf.Token] = room
-		return false
+		return isPaid
 	})
-	if len(calls) > 0 {
-		failures = append(failures, r.Contract.Send(ctx, r.Key, "multicall", calls))
+	if len(b.calls) > 0 {
+		b.failures = append(b.failures, r.Contract.Send(ctx, r.Key, "multicall", b.calls))
 	}
-	return errors.Join(append(failures, view.Err)...)
+	return errors.Join(append(b.failures, err)...)
+}
+
+// batch is the claims of one transaction.
+type batch struct {
+	*Relay
+	view, final *ethereum.View
+	rooms       map[port.Address]*ethereum.Room // what its calls leave
+	calls       [][]byte
+	failures    []error
+}
+
+// consider keeps each token's withdrawals in order, so that small ones cannot keep a large one from the cap. It tries a leaf first, so
+// that one which cannot be paid neither fails the others nor has room kept for it.
+func (b *batch) consider(at int) (isPaid bool, _ error) {
+	leaf := b.leaves[at]
+	if b.rooms[leaf.Token] == nil {
+		room, err := b.view.Room(leaf.Token)
+		if err != nil {
+			return false, err
+		}
+		b.rooms[leaf.Token] = &room
+	}
+	room := b.rooms[leaf.Token]
+	if room.Out == 0 {
+		return false, nil
+	}
+	owed, err := b.view.Owed(leaf, false)
+	if err != nil || owed > room.Cap { // the cap has been lowered, so its payee takes it in parts
+		return false, err
+	} else if owed == 0 {
+		owed, err = b.final.Owed(leaf, false)
+		return err == nil && owed == 0, err
+	}
+	switch call, err := b.view.Try(b.Key, "claim", leaf, b.tree.Proof(at)); {
+	case ethereum.IsRevert(err):
+		b.refused[at] = true
+		b.Log.Warn("a withdrawal cannot be paid, and waits for the next statement", "id", leaf.ID, "to", leaf.To, "error", err)
+	case err != nil:
+		b.failures = append(b.failures, err)
+	case owed > room.Out:
+		room.Out = 0
+	default:
+		b.calls, room.Out = append(b.calls, call), room.Out-owed
+	}
+	return false, nil
 }
 
 func (r *Relay) turnTo(accepted ethereum.Statement) error {
@@ -112,12 +138,11 @@ func (r *Relay) turnTo(accepted ethereum.Statement) error {
 		return nil
 	}
 	var leaves []ethereum.Leaf
-	err := r.look(func(h *history) {
-		if own := h.marks[accepted.Number]; own.Statement == accepted {
-			leaves = h.books.Withdrawals()[:own.withdrawals]
-		}
-	})
-	if len(leaves) == 0 {
+	h, err := r.known()
+	if err == nil && h.marks[accepted.Number].Statement == accepted {
+		leaves = h.withdrawals[:h.marks[accepted.Number].withdrawals]
+	}
+	if r.refused = map[int]bool{}; len(leaves) == 0 {
 		r.of, r.open, r.leaves = ethereum.Statement{}, nil, nil
 		return err
 	}

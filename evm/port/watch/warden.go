@@ -1,19 +1,15 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 
-	"harborline.example/harborline/app"
-	"harborline.example/harborline/apps/bank"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/books"
@@ -25,14 +21,14 @@ type Warden struct {
 	*Port
 	Client *client.Client
 	Key    *ecdsa.PrivateKey
+	// Record must be among the Port's.
 	Record *Record
 
-	reading  *history // that the fields below are for
-	scan     ethereum.Scan
-	unseen   []port.Entry // those before scan.Next that the port has not taken
-	told     [2]uint64    // the first and the last entry of its latest testimony
-	signed   uint64       // the number of the latest statement that it has signed
-	reviewed uint64       // and of the latest after which it has looked at the wallets
+	reading *reading // that the fields below are for
+	scan    ethereum.Scan
+	unseen  []port.Entry // those before scan.Next that the port has not taken
+	told    [2]uint64    // the first and the last entry of its latest testimony
+	signed  uint64       // the number of the latest statement that it has signed
 }
 
 // Run ends with ctx, or once the port's history has lost what was signed.
@@ -40,56 +36,53 @@ func (w *Warden) Run(ctx context.Context) error {
 	if w.Client.Network().Genesis.Drill {
 		return stop{errors.New("this is a drill's genesis, and a warden's signature would move real money")}
 	}
-	return w.act(ctx, "the warden's work", w.step)
+	return Together(ctx, w.every(w.Pause, "the warden's work", w.step), w.every(w.Pause, "reviewing the wallets' exits", w.review))
 }
 
 func (w *Warden) step(ctx context.Context) error {
 	view := w.Contract.Final(ctx)
-	accepted, firstBlock := ethereum.Read[ethereum.Statement](view, "getAccepted"), view.Number("firstBlock")
-	var h *history
-	var now books.Books // only its numbers are read
-	var newest mark
-	var caughtUp bool
-	var differs error
-	if err := cmp.Or(view.Err, w.look(func(current *history) {
-		h, now, newest = current, *current.books, current.marks[current.books.Number]
-		caughtUp, differs = w.Record.judge(current, accepted)
-	})); err != nil {
+	final, err := view.State()
+	if err != nil {
 		return err
-	} else if differs != nil {
-		return differs
+	}
+	h, err := w.known()
+	if err != nil {
+		return err
+	} else if caughtUp, err := w.Record.judge(h, final.Accepted); err != nil {
+		return err
 	} else if !caughtUp {
 		return w.Record.judgeClock(ctx, h.observer)
 	}
-	if h != w.reading {
-		w.reading, w.scan, w.told, w.signed = h, ethereum.Scan{}, [2]uint64{}, 0
+	if h.reading != w.reading {
+		w.reading, w.scan, w.told, w.signed = h.reading, ethereum.Scan{}, [2]uint64{}, 0
 	}
+	if err := w.witness(ctx, view, final, h.Position); err != nil {
+		return err
+	}
+	// A statement after the accepted one is signed only once that one has been compared with this history.
+	if newest := h.marks[h.Number]; newest.Statement.Number > max(final.Accepted.Number, w.signed) && !h.Closed {
+		return w.sign(ctx, view, newest)
+	}
+	return nil
+}
+
+func (w *Warden) witness(ctx context.Context, view *ethereum.View, final *ethereum.State, now books.Position) error {
 	if first := w.scan.Next - uint64(len(w.unseen)); now.Entries+1 < first || now.Entries >= w.scan.Next || w.scan.Next == 0 {
-		w.scan, w.unseen = ethereum.Scan{Next: now.Entries + 1, Block: max(now.Block, firstBlock)}, nil
+		w.scan, w.unseen = ethereum.Scan{Next: now.Entries + 1, Block: max(now.Block, final.FirstBlock)}, nil
 	} else {
 		w.unseen = w.unseen[now.Entries+1-first:]
 	}
-	// A statement after the accepted one is signed only once that one has been compared with this history.
-	maySign := newest.Statement.Number > max(accepted.Number, w.signed) && !now.Closed
-	err := w.witness(ctx, view, &now)
-	if err == nil && maySign {
-		err = w.sign(ctx, view, newest)
-	}
-	if err == nil && w.reviewed < w.signed {
-		err = w.review(ctx, h)
-	}
-	return err
-}
-
-func (w *Warden) witness(ctx context.Context, view *ethereum.View, now *books.Books) error {
-	for more := true; more && len(w.unseen) < port.MaxEntries; {
-		entries := w.scan.More(view)
-		w.unseen, more = append(w.unseen, entries...), len(entries) > 0
+	for len(w.unseen) < port.MaxEntries && w.scan.Next <= final.Entries {
+		entries, err := w.scan.More(view, final.Entries)
+		if err != nil {
+			return err
+		}
+		w.unseen = append(w.unseen, entries...)
 	}
 	entries := w.unseen[:min(len(w.unseen), port.MaxEntries)]
 	span, hash := [2]uint64{now.Entries + 1, now.Entries + uint64(len(entries))}, now.Hash
-	if view.Err != nil || len(entries) == 0 || span == w.told {
-		return view.Err
+	if len(entries) == 0 || span == w.told {
+		return nil
 	}
 	for _, e := range entries {
 		hash = ethereum.HashAfter(hash, e)
@@ -105,22 +98,12 @@ func (w *Warden) witness(ctx context.Context, view *ethereum.View, now *books.Bo
 	return err
 }
 
-func checkHash(view *ethereum.View, entries uint64, hash common.Hash) error {
-	switch final := ethereum.Read[common.Hash](view, "hashAfter", entries); {
-	case view.Err != nil:
-		return view.Err
-	case final == common.Hash{}:
-		return fmt.Errorf("entry %d is not final yet at this warden's Ethereum node", entries)
-	case final != hash:
-		return fmt.Errorf("the port and this warden's Ethereum node differ on the first %d entries", entries)
-	}
-	return nil
-}
-
 func (w *Warden) sign(ctx context.Context, view *ethereum.View, m mark) error {
-	if err := checkHash(view, m.Statement.Entries, m.Statement.Hash); err != nil {
+	if !w.isPublished(m.Statement.Number) {
+		return fmt.Errorf("statement %d is signed once its leaves have been written", m.Statement.Number)
+	} else if err := checkHash(view, m.Statement.Entries, m.Statement.Hash); err != nil {
 		return err
-	} else if err := w.Record.note(m); err != nil {
+	} else if err := w.Record.note(m, w.Port, w.reading); err != nil {
 		return err
 	}
 	err := w.submit(ctx, port.CallSign, port.Signature{Number: m.Statement.Number, Signature: ethereum.Sign(w.Key, w.Domain.Digest(m.Statement))})
@@ -128,36 +111,6 @@ func (w *Warden) sign(ctx context.Context, view *ethereum.View, m mark) error {
 		w.signed = m.Statement.Number
 	}
 	return err
-}
-
-// queriesPerRead is within a read's limit.
-const queriesPerRead = 16
-
-// review tells the port of wallets that have lost their accounts, in time for the next statement.
-func (w *Warden) review(ctx context.Context, h *history) error {
-	var wallets []app.Account
-	if err := w.look(func(h *history) { wallets = h.books.Wallets() }); err != nil {
-		return err
-	}
-	for some := range slices.Chunk(wallets, queriesPerRead) {
-		var queries []client.Query
-		for _, account := range some {
-			queries = append(queries, client.Query{Chain: w.Chain, Name: app.KeysQuery, Args: app.KeyHolder{Account: account}})
-		}
-		read, err := h.observer.Read(ctx, client.ReadOptions{}, queries...)
-		for i := 0; err == nil && i < len(some); i++ {
-			var grants []app.Grant
-			err = read.Readings[i].Decode(&grants)
-			if err == nil && !slices.ContainsFunc(grants, func(g app.Grant) bool { return g.Key == some[i] && g.Role == app.OwnerKey }) {
-				err = w.submit(ctx, port.CallReview, bank.Holder{Account: some[i]})
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	w.reviewed = w.signed
-	return nil
 }
 
 func (w *Warden) submit(ctx context.Context, method string, args any) error {

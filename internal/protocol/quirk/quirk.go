@@ -74,6 +74,13 @@ type Set struct {
 	UnfilteredPages  bool // a cancel reads every page at its price
 	EndlessMatch     bool // an order whose trial run finds a page gone reads it until its fuel is spent
 
+	// Of the port.
+	UnheardOwners  bool // no function runs after an owner's removal, so an account keeps its exit
+	InstantRaises  bool // a higher cap counts at once, and so does that of a new token
+	ForeignPauses  bool // a pause or a closing holds other chains' assets too
+	NoRoomForExits bool // a full state refuses the review of an exit
+	PaddedPayees   bool // a deposit is credited to an address that is padded with zeros, or to the issuer
+
 	// Of EVM chains.
 	LowLegNonces     bool // a leg's call is shown with a nonce that its signer's transactions use too
 	CheapPrecompiles bool // their gas counts against the budget like any other
@@ -85,6 +92,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	var q Set
 	q.UndatedErrands, q.UncountedErrands, q.BlindForfeits = true, true, true
 	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
+	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true
