@@ -13,6 +13,7 @@ import (
 // TestQuorumVectors pins what a client makes of a genesis that states its quorums. The TypeScript tests read the same file.
 func TestQuorumVectors(t *testing.T) {
 	n := sim.InThreeZones(func(g *wire.Genesis) {
+		g.Version = 6 // the first that states quorums, as init writes it
 		g.Admins, g.Chains = wire.Admins{Keys: []sig.PublicKey{sim.AdminKey.Public()}, Threshold: 1}, g.Chains[:1]
 	})
 	final := finalize(n, wire.BlockHeader{Slot: 5, Time: 1})

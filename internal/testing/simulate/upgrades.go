@@ -183,7 +183,7 @@ func (u *rollout) checkSwitches(block *wire.Block) {
 			u.checkReady(wire.Overview)
 			late := u.log.state.Registry().LateChains()
 			u.holds(switchesWhenReady, len(late) == u.log.state.Registry().ChainCount(), "the log has taken all but the chains %v along", late)
-		} else if c.ChainRules != nil {
+		} else if c.ChainRules != nil && c.ChainRules.Rules == nextRelease { // an old log first comes to this release, which all have
 			u.saw("path/a chain switches")
 			for _, chain := range c.ChainRules.Chains {
 				u.checkReady(chain)

@@ -75,7 +75,7 @@ func TestANetworkOfTwoChainsGrowsTo400UnderLoad(t *testing.T) {
 		late := o.dial(filepath.Join(LocalDir, layout.GenesisFile), client.Options{Chains: only})
 		_, err = late.Refresh(t.Context())
 		require.NoError(t, err)
-		require.Len(t, late.Network().Amendments(), map[bool]int{true: 399, false: 2}[only == nil]) // with the switch of the rules
+		require.Len(t, late.Network().Amendments(), map[bool]int{true: 401, false: 4}[only == nil]) // with the three switches of the rules
 		payment := bank.Payment{To: o.payer.Public(), Amount: 1}
 		s, err := client.Build(late.Network(), client.Draft{Legs: []client.Leg{
 			{Chain: "left", Method: bank.CallTransfer, Args: payment}, {Chain: "last", Method: bank.CallTransfer, Args: payment},
