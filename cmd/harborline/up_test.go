@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/process/layout"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
 
@@ -80,6 +81,8 @@ func allFoldersFree(dir string) bool {
 func TestUpResumesAfterCtrlCAndAfterBeingKilled(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "net")
 	network := up(t, dir)
+	status, _ := program(t, "status", "--json", "--dir", dir).Output() // it may have other findings
+	require.Contains(t, string(status), fmt.Sprintf(`"rules":{"log":%d,"shared":%[1]d}`, wire.NewestRules), "a new network is ready only then")
 	runDemo(t, dir, localBalance, localBalance-demoDeposit)
 	require.NoError(t, network.Process.Signal(os.Interrupt))
 	require.NoError(t, network.Wait())

@@ -29,6 +29,7 @@ type readiness struct {
 	rules   wire.Rules // the log's, when the round began
 	topics  []wire.ChainID
 	ask     wire.AskFitness
+	asked   int // seats
 	answers map[wire.NodeID]wire.Fitness
 	// quorumSince is the uptime at which each topic first had its quorums. Silence does not undo that, or a lost answer would.
 	quorumSince map[wire.ChainID]time.Duration
@@ -52,15 +53,14 @@ func (r *readiness) tick() {
 	if r.rules != n.Rules() {
 		clear(r.quorumSince)
 	} else if len(r.topics) > 0 {
-		m := &wire.Readiness{Rules: r.rules, Topics: slices.DeleteFunc(r.topics, func(topic wire.ChainID) bool { return !r.judge(topic) })}
-		r.hear(r.cfg.Self.Index, m)
-		r.cfg.Send(m, n.Sequencers().Nodes...)
+		r.announce()
 	}
 	r.rules, r.topics = n.Rules(), n.LateChains()
 	if r.rules >= wire.RollingRules && r.rules < n.Program().Knows {
 		r.topics = slices.Insert(r.topics, 0, wire.Overview)
 	}
-	if clear(r.answers); len(r.topics) == 0 {
+	clear(r.answers)
+	if r.asked = 0; len(r.topics) == 0 {
 		return
 	}
 	r.ask.Request = r.cfg.Rand().Uint64()
@@ -68,13 +68,29 @@ func (r *readiness) tick() {
 	for _, topic := range r.topics {
 		for _, layer := range fitness.LayersOf(n, topic) {
 			r.cfg.Send(&r.ask, layer.Seats...)
+			r.asked += len(layer.Seats)
 		}
+	}
+	if r.topics[0] != wire.Overview { // its own answer counts, though it was not asked
+		r.asked++
 	}
 }
 
+// announce tells the sequencers which switches are due, by the round's answers.
+func (r *readiness) announce() {
+	m := &wire.Readiness{Rules: r.rules, Topics: slices.DeleteFunc(slices.Clone(r.topics), func(topic wire.ChainID) bool { return !r.judge(topic) })}
+	r.hear(r.cfg.Self.Index, m)
+	r.cfg.Send(m, r.cfg.Network.Sequencers().Nodes...)
+}
+
+// hearFitness does not wait for the round's end once all have answered, since a new network is not ready until it has switched.
 func (r *readiness) hearFitness(from wire.NodeID, m *wire.Fitness) {
-	if len(r.topics) > 0 && m.Request == r.ask.Request {
-		r.answers[from] = *m
+	if len(r.topics) == 0 || m.Request != r.ask.Request {
+		return
+	}
+	_, repeated := r.answers[from]
+	if r.answers[from] = *m; !repeated && len(r.answers) == r.asked && r.rules == r.cfg.Network.Rules() {
+		r.announce()
 	}
 }
 

@@ -25,6 +25,8 @@ type Net struct {
 	Nodes       []*Node
 	// Elsewhere names the host's other nodes, whose folders are not in the network's.
 	Elsewhere []string
+
+	founding bool // Start has begun a whole new network, which has yet to come to the newest rules
 }
 
 // Open prepares the nodes in a network's folder that its topology put on host, or all if host is empty. It starts
@@ -95,12 +97,15 @@ func (n *Net) Node(name string) *Node {
 }
 
 // Start starts every node. Whatever it returns, call Stop or Kill in the end.
-func (n *Net) Start() error { return n.each((*Node).Start) }
+func (n *Net) Start() error {
+	n.founding = n.isWholeAndNew()
+	return n.each((*Node).Start)
+}
 
-// WaitReady waits until every node is ready. It fails if one exits.
+// WaitReady waits until every node is ready, and a new network has the newest rules. It fails if a node exits.
 func (n *Net) WaitReady(ctx context.Context) error {
 	for _, node := range n.Nodes {
-		for !node.Ready(ctx) {
+		for !node.Ready(ctx) || n.awaitsRules(node) {
 			if err := n.firstExit(); err != nil {
 				return err
 			}
@@ -111,6 +116,7 @@ func (n *Net) WaitReady(ctx context.Context) error {
 			}
 		}
 	}
+	n.founding = false
 	return nil
 }
 

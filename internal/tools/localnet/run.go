@@ -50,7 +50,7 @@ func (n *Net) Run(ctx context.Context, warnings io.Writer, ready func()) error {
 				node.revive(warnings)
 			}
 		}
-		for len(waiting) > 0 && (waiting[0].endedForGood() || waiting[0].Ready(ctx)) {
+		for len(waiting) > 0 && (waiting[0].endedForGood() || (waiting[0].Ready(ctx) && !n.awaitsRules(waiting[0]))) {
 			if waiting = waiting[1:]; len(waiting) == 0 {
 				ready()
 			}

@@ -1,0 +1,17 @@
+# Version 7 of the rules
+
+It has every fix that changes a result or a format. It was opened empty, with sums of its own, and is the first that a network reaches without an outage.
+
+## How a new network comes to it
+
+A new genesis still has version 5, or 6 if it states quorums. Its first block switches to 6. The log then switches to 7 as in any upgrade, once the nodes have said that they know it, and the chains follow.
+
+| option | why it lost |
+|---|---|
+| A genesis of version 7 | Installed clients of 0.5.0 and 0.6.0 could not read it, and no chain could begin with a program of 0.6.0 |
+| A first block that switches straight to 7 | Nothing tells the sequencers that the other nodes and the chains' programs know it |
+
+So a new network runs under version 6 for its first seconds, and for a day if one of its nodes never starts. A chain whose executors never start stays late, and what chains share waits with it. `status` names both.
+
+The switches took four rounds of a second, and tests that counted the registry's changes raced them. A sequencer now tells its finding as soon as every seat has answered, which leaves two rounds.
+And whatever starts a whole new network, such as `up`, calls it ready only once its gateways have learnt of the last switch. `up` was ready after 3.1 and 3.5 s on a crowded machine, against 2.0 without that wait.
