@@ -154,9 +154,11 @@ type Context struct {
 	signer    Account
 	key       Account
 	session   bool
-	limited   bool  // as Invocation.Limited
-	trial     bool  // it is a dry run, which has no header
-	straddles bool  // as Invocation.Straddles
+	limited   bool // as Invocation.Limited
+	trial     bool // it is a dry run, which has no header
+	straddles bool // as Invocation.Straddles
+	forfeits  bool // as Invocation.Forfeits
+	doubted   wire.Time
 	depth     uint8 // of the errand that is being carried, or 0
 	decider   ChainID
 	chains    []ChainID
@@ -175,7 +177,8 @@ type Context struct {
 	begun                   []wire.LegCall // in a leg of several calls: those up to the one that is running
 	claimed, claimedEarlier uint64
 
-	payee authority.Payee // inside PayTo
+	payee   authority.Payee // inside PayTo
+	counted bool            // a session has spent since that began, and placed no errand since
 
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }

@@ -76,16 +76,26 @@ func PartyAccount(home ChainID, party string) Account { return errand.PartyAccou
 //
 // The running call is no part of that bundle, and stays committed if the errand lapses. So move value in the errand's own leg on
 // this chain, and not here.
+//
+// An errand spends where no session's limits reach. So if a session has signed, it is refused with ErrNotAuthorized unless it is placed
+// inside PayTo, after that has counted what it pays, as by CountSpending.
 func (c *Context) PlaceErrand(e Errand) error {
 	terms, data, err := c.writeErrand(&e)
 	if err != nil {
 		return c.fail(refusal(err))
 	}
+	if c.session && !c.counted && !quirk.Of(c).UncountedErrands {
+		return c.fail(ErrNotAuthorized.Withf("a session cannot place an errand that its call does not count against the session's limits"))
+	}
+	c.counted = false
 	return c.place(&terms, data, e.Lapsed)
 }
 
 func (c *Context) place(terms *errand.Terms, data []byte, lapsed LaterCall) error {
 	end := lapsing{ID: errand.IDOf(data), Party: PartyAccount(c.chain, terms.Party)}
+	if c.forfeits || !quirk.Of(c).UndatedErrands {
+		end.Placed = c.time
+	}
 	if lapsed.method != "" {
 		args, err := c.scheduledArgs(terms.Until.Std(), lapsed.method, lapsed.args)
 		if err != nil {

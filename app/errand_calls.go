@@ -34,12 +34,16 @@ func (c *Context) countErrand(id sig.Hash, delta int64) *Error {
 	return c.host.Change(key, delta)
 }
 
-// appointForErrand schedules a call under a name that is the hash of nothing known, so that no application can replace it.
-func (c *Context) appointForErrand(id sig.Hash, at wire.Time, method string, args []byte) {
+// UnnamedAppointmentKey is the AppointmentKey of a name that is the hash of nothing known, so that no application can replace it.
+func UnnamedAppointmentKey(id sig.Hash) string {
 	for i := range id {
 		id[i] = ^id[i]
 	}
-	c.setAppointment(AppointmentKey(id), len(id), codec.Encode(&Appointment{By: SchedulerOf(c.signer), At: at, Method: method, Args: args}))
+	return AppointmentKey(id)
+}
+
+func (c *Context) appointForErrand(id sig.Hash, at wire.Time, method string, args []byte) {
+	c.setAppointment(UnnamedAppointmentKey(id), len(id), codec.Encode(&Appointment{By: SchedulerOf(c.signer), At: at, Method: method, Args: args}))
 }
 
 func (p *program) declareErrands() {
@@ -135,7 +139,11 @@ func (e *carrying) fits(ctx *Context) bool {
 
 // vouch has the home use the errand up, and give its word to the other chains.
 func (e *carrying) vouch(ctx *Context) error {
-	if wire.TimeOf(ctx.Time()) >= e.Until || ctx.countErrand(e.id, -1) != nil {
+	late := wire.TimeOf(ctx.Time()) >= e.Until
+	if ctx.forfeits && ctx.chains != nil { // the log has its yes, so that was in time
+		late = false
+	}
+	if late || ctx.countErrand(e.id, -1) != nil {
 		return ErrNoErrand
 	}
 	word := errand.Word(e.id)
@@ -151,10 +159,11 @@ func (e *carrying) vouch(ctx *Context) error {
 
 // lapsing is the arguments of errand.Lapse. Method and Args are those of the author's Lapsed.
 type lapsing struct {
-	ID     sig.Hash `json:"id"`
-	Party  Account  `json:"party"`
-	Method string   `json:"call,omitempty"`
-	Args   []byte   `json:"args,omitempty"`
+	ID     sig.Hash  `json:"id"`
+	Party  Account   `json:"party"`
+	Placed wire.Time `json:"placed,omitempty"`
+	Method string    `json:"call,omitempty"`
+	Args   []byte    `json:"args,omitempty"`
 }
 
 // lapse reads the counter, so it waits for a leg that has said yes. It runs none of the author's code, so it cannot fail.
@@ -164,8 +173,12 @@ func lapse(ctx *Context, l lapsing) (None, error) {
 	} else if err := ctx.countErrand(l.ID, -1); err != nil {
 		return None{}, err
 	}
-	ctx.Emit(errand.EventLapsed, errand.Notice{ID: l.ID, Party: l.Party, Board: errand.Board})
-	if l.Method != "" {
+	notice := errand.Notice{ID: l.ID, Party: l.Party, Board: errand.Board}
+	if l.inDoubt(ctx.doubted) {
+		ctx.Emit(errand.EventForfeited, notice)
+		return None{}, nil
+	}
+	if ctx.Emit(errand.EventLapsed, notice); l.Method != "" {
 		ctx.AllowGrowth(2 * MaxLapsedArgsBytes) // its own appointment, which was larger, has just left the state
 		ctx.appointForErrand(l.ID, wire.TimeOf(ctx.Time()), l.Method, l.Args)
 	}

@@ -57,6 +57,8 @@ type Invocation struct {
 	Earlier   []Machine    // the versions that the chain has run before
 	Inherits  bool         // the chain is closed until its owner has sent the keys that its accounts inherit
 	Straddles bool         // the call was ordered before version 6 of the rules, so its bundle's other legs may have run under earlier ones
+	Forfeits  bool         // the chain follows its admitted verdicts, so a leg runs only once its bundle has committed
+	Doubted   wire.Time    // for an errand's end: what DoubtKey has
 	CapsKeys  bool         // a call may use only MaxKeysPerCall keys
 	Ration    Ration       // of a GasCall
 	Scratch   *Context     // if not nil, it is overwritten and used in place of a new one
@@ -210,7 +212,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 			capsKeys: in.CapsKeys, inherits: in.Inherits,
 		},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, chains: in.Chains, decider: in.Decider, ration: in.Ration,
-		straddles: in.Straddles, limited: in.Limited,
+		straddles: in.Straddles, limited: in.Limited, forfeits: in.Forfeits, doubted: in.Doubted,
 	}
 	if len(in.Amounts) > 0 {
 		ctx.open = newOpenRun(ctx, in.Amounts, in.Values, in.Values != nil)

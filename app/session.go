@@ -47,11 +47,11 @@ func (c *Context) CountSpendingOf(asset string, amount Amount) {
 
 // PayTo runs spend, and says that all which that spends goes to an account on a chain. A session with payees can spend in no other way.
 func (c *Context) PayTo(chain ChainID, account Account, spend func() error) error {
-	if !c.limited {
+	if !c.session {
 		return spend()
 	}
-	defer func(before authority.Payee) { c.payee = before }(c.payee)
-	c.payee = authority.Payee{Chain: chain, Account: account}
+	defer func(before authority.Payee) { c.payee, c.counted = before, false }(c.payee)
+	c.payee, c.counted = authority.Payee{Chain: chain, Account: account}, false
 	return spend()
 }
 
@@ -70,6 +70,7 @@ func (c *Context) lowerAllowance(allowance string, a Amount) {
 	if c.limited && a.Max() > 0 {
 		c.keepLimits()
 	}
+	c.counted = c.payee != authority.Payee{} && a.Max() > 0
 	c.burn(FuelPerAccess + len(allowance))
 	if c.move(allowance, a, -1, ErrOverCap) != nil {
 		c.stop(ErrOverCap) // so that no application calls it a low balance

@@ -37,7 +37,7 @@ type LegOutcome struct {
 	// FromLog says that the chain gave no word, and the log proves that it committed. The leg then has no Time, Index,
 	// Root, Result or Events. A Lookup gives those once the chain is back.
 	FromLog bool
-	// Signer and Method are those of the leg that was sent. Lookup has only an id, so it leaves them zero.
+	// Signer and Method are those of the leg that was sent, as in a ChainOutcome. Lookup has only an id, so it leaves them zero.
 	Signer  PublicKey
 	Method  string
 	Slot    Slot

@@ -15,14 +15,18 @@ const (
 	ErrandOpen      ErrandState = "open"
 	ErrandCommitted ErrandState = "committed"
 	ErrandLapsed    ErrandState = "lapsed"
+	// ErrandForfeited takes the place of a lapse if the home has lost a bundle that may have carried the errand on its other chains.
+	ErrandForfeited ErrandState = "forfeited"
 )
 
-var errandStates = map[string]ErrandState{errand.EventPlaced: ErrandOpen, errand.EventDone: ErrandCommitted, errand.EventLapsed: ErrandLapsed}
+var errandStates = map[string]ErrandState{
+	errand.EventPlaced: ErrandOpen, errand.EventDone: ErrandCommitted, errand.EventLapsed: ErrandLapsed, errand.EventForfeited: ErrandForfeited,
+}
 
 // Errand is the word of an errand's home, verified.
 type Errand struct {
 	State ErrandState
-	// Outcome has placed it, carried it or let it lapse. Lookup gives the other legs of one that has committed.
+	// Outcome has placed it, carried it or ended it. Lookup gives the other legs of one that has committed.
 	Outcome ChainOutcome
 }
 
@@ -54,7 +58,7 @@ func (c *Client) Errand(ctx context.Context, home string, id Hash) (*Errand, err
 	}
 }
 
-// AwaitErrand is Errand once that has committed or lapsed.
+// AwaitErrand is Errand once that is no longer open.
 func (c *Client) AwaitErrand(ctx context.Context, home string, id Hash) (*Errand, error) {
 	cursor, err := c.CursorSince(ctx, time.Now()) // before the history, so the two overlap
 	if err != nil {

@@ -48,7 +48,7 @@ type ChainOutcome struct {
 	Index uint32 // its position in the chain's serial history within Slot
 	// Time is the chain's when it became final. Like Signer and Method, it is zero in the slots of release 0.1.0.
 	Time    time.Time
-	Signer  PublicKey // of the leg on this chain
+	Signer  PublicKey // the account that the leg on this chain has acted for; of an errand that commits, its party
 	Method  string    // that the leg called
 	Reason  Reason
 	Culprit string

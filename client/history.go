@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/proof"
 	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -117,8 +118,8 @@ func chainOutcomeOf(n *Network, l *wire.Listed) ChainOutcome {
 func listedOutcome(l *wire.Listed, culprit string) ChainOutcome {
 	o := &l.Outcome
 	return ChainOutcome{
-		ID: o.ID, Place: o.Place, Slot: l.Slot, Index: l.Index, Time: timeOf(l.Time), Signer: l.Signer, Method: l.Method,
-		Reason: o.Reason, Culprit: culprit, Result: o.Result, Events: o.Events,
+		ID: o.ID, Place: o.Place, Slot: l.Slot, Index: l.Index, Time: timeOf(l.Time), Signer: errand.Actor(l.Call, o.Events),
+		Method: l.Method, Reason: o.Reason, Culprit: culprit, Result: o.Result, Events: o.Events,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/proof"
 	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -132,7 +133,8 @@ func (v *verifier) settleSent(ctx context.Context, s *Submission, e *proof.Endin
 		if !e.Committed {
 			leg = &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
 		}
-		outcome.Legs[i].Signer, outcome.Legs[i].Method = leg.ActsFor(), leg.Method
+		shown := &outcome.Legs[i]
+		shown.Signer, shown.Method = errand.Actor(wire.Call{Signer: leg.ActsFor(), Method: leg.Method}, shown.Events), leg.Method
 	}
 	return outcome, err
 }

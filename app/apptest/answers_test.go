@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/app/apptest"
+	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/pinned"
 )
 
@@ -80,9 +81,11 @@ type asking struct {
 	market, reader *apptest.Chain
 }
 
-func newAsking(t *testing.T) asking {
+func newAsking(t *testing.T) asking { return newAskingUnder(t, wire.NewestRules) }
+
+func newAskingUnder(t *testing.T, rules wire.Rules) asking {
 	n := apptest.New(t)
-	w := asking{n, n.Add("market", newMarket(), nil), n.Add("reader", newReader(), nil)}
+	w := asking{n, n.Add("market", newMarket().Under(rules), nil), n.Add("reader", newReader().Under(rules), nil)}
 	w.move(10, 300)
 	return w
 }
@@ -100,7 +103,13 @@ func (w asking) ask(call string, q app.Question, amounts ...app.OpenAmount) appt
 var twoLots = app.Question{Query: "quote", Args: json.RawMessage(` { "note": "", "count": 2 }`), Field: "price"}
 
 func TestALegUsesAnotherChainsAnswer(t *testing.T) {
-	w, sum := newAsking(t), pinned.Sum(t, 6)
+	for rules := wire.Rules(6); rules <= wire.NewestRules; rules++ {
+		useAnswers(t, rules)
+	}
+}
+
+func useAnswers(t *testing.T, rules wire.Rules) {
+	w, sum := newAskingUnder(t, rules), pinned.Sum(t, rules)
 	b := w.ask("price", twoLots)
 	require.Equal(t, `{"_answer":"quote","args":{"count":2},"field":"price","value":20}`, string(b.Messages[0].Data))
 	o := w.Run(b)

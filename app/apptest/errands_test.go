@@ -114,9 +114,13 @@ type agencies struct {
 }
 
 func newAgencies(t *testing.T, count int, options ...apptest.Option) agencies {
+	return newAgenciesUnder(t, wire.NewestRules, count, options...)
+}
+
+func newAgenciesUnder(t *testing.T, rules wire.Rules, count int, options ...apptest.Option) agencies {
 	w := agencies{Network: apptest.New(t)}
 	for i := range count {
-		w.chains = append(w.chains, w.Add(string(rune('a'+i)), newAgency(), nil, options...))
+		w.chains = append(w.chains, w.Add(string(rune('a'+i)), newAgency().Under(rules), nil, options...))
 	}
 	return w
 }
@@ -144,7 +148,13 @@ func (w agencies) deeds() (all []uint64) {
 func (w agencies) lapses() uint64 { return apptest.Query[uint64](w.chains[0], "lapses", nil) }
 
 func TestOfRacingCouriersJustOneCommits(t *testing.T) {
-	w := newAgencies(t, 3)
+	for rules := wire.Rules(6); rules <= wire.NewestRules; rules++ {
+		raceCouriers(t, rules)
+	}
+}
+
+func raceCouriers(t *testing.T, rules wire.Rules) {
+	w := newAgenciesUnder(t, rules, 3)
 	w.place(workOn(2, 1, 3)).MustCommit()
 	w.place(workOn(2, 1, 3)).MustFail(app.ErrErrandExists)
 	outcomes := w.RunTogether(slices.Repeat(w.Errands(), 8)...)
@@ -157,7 +167,7 @@ func TestOfRacingCouriersJustOneCommits(t *testing.T) {
 	require.Equal(t, []uint64{1, 1, 1}, w.deeds())
 	require.Zero(t, w.lapses())
 
-	sum := pinned.Sum(t, wire.Rules(6))
+	sum := pinned.Sum(t, rules)
 	for _, c := range w.chains {
 		digest := c.Digest()
 		sum.Write(digest[:])
@@ -180,6 +190,43 @@ func TestAnErrandLapsesOnce(t *testing.T) {
 
 	w.Submit(w.chains[0].Call(somebody, errand.Lapse, nil)).MustFail(app.ErrUnknownMethod)
 	w.Submit(w.chains[0].Call(somebody, "plan", errand.Lapse)).MustFail(app.ErrUnknownMethod)
+}
+
+func TestASessionPlacesOnlyTheErrandsThatItsCallCounts(t *testing.T) {
+	// Each letter is a step: ( and ) are around a PayTo, c counts 1, and e places an errand.
+	var take func(ctx *app.Context, steps string) error
+	take = func(ctx *app.Context, steps string) (err error) {
+		for i := 0; i < len(steps) && err == nil; i++ {
+			switch rest := steps[i+1:]; steps[i] {
+			case '(':
+				inside, _, _ := strings.Cut(rest, ")")
+				i, err = i+len(inside), ctx.PayTo(1, somebody, func() error { return take(ctx, inside) })
+			case 'c':
+				ctx.CountSpending(1)
+			case 'e':
+				err = ctx.PlaceErrand(app.Errand{Party: "p", Within: time.Second, Memo: steps + "/" + rest})
+			}
+		}
+		return err
+	}
+	a, key := app.New("steps", 1), apptest.Account("key")
+	app.Call(a, "take", "", func(ctx *app.Context, steps string) (app.None, error) { return app.None{}, take(ctx, steps) })
+	for rules := wire.Rules(6); rules <= wire.NewestRules; rules++ {
+		n := apptest.New(t)
+		c := n.Add("steps", a.Under(rules), nil)
+		grant := app.Grant{Key: key, Role: app.SessionKey, Methods: []string{"take"}, Spend: 100, Expires: apptest.Start.Add(time.Hour).Unix()}
+		n.ChangeKeys(somebody, somebody, app.KeyChange{Add: []app.Grant{grant}}, c).MustCommit()
+		for steps, counted := range map[string]bool{"(ce)": true, "(cece)": true, "e": false, "ce": false, "(e)": false, "(c)e": false, "c(e)": false, "(cee)": false} {
+			n.Advance(time.Minute)
+			if o := n.Submit(c.Call(key, "take", steps).For(somebody)); counted || rules == 6 {
+				o.MustCommit()
+			} else {
+				o.MustFail(app.ErrNotAuthorized)
+			}
+			n.Advance(time.Minute)
+			n.Submit(c.Call(somebody, "take", steps)).MustCommit()
+		}
+	}
 }
 
 func TestOnlyACallThatCommitsPlacesAnErrand(t *testing.T) {

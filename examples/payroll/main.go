@@ -16,15 +16,21 @@ type Wage struct {
 	Memo string `json:"memo,omitempty" doc:"tells it from an equal wage"`
 }
 
+// pay says whom the errand pays and how much, so that a session may make the call within its limits.
 func pay(ctx *app.Context, w Wage) (app.None, error) {
-	return app.None{}, ctx.PlaceErrand(app.Errand{
-		Party: ctx.Signer().String(), Within: 30 * time.Second, Memo: w.Memo,
-		Legs: []app.ErrandLeg{app.On(w.Chain, bank.CallTransfer, w.Payment)},
+	return app.None{}, ctx.PayTo(w.Chain, w.To, func() error {
+		ctx.CountSpending(w.Amount)
+		return ctx.PlaceErrand(app.Errand{
+			Party: ctx.Signer().String(), Within: 30 * time.Second, Memo: w.Memo,
+			Legs: []app.ErrandLeg{app.On(w.Chain, bank.CallTransfer, w.Payment)},
+		})
 	})
 }
 
-func main() {
+func newPayroll() *app.Application {
 	a := app.New("payroll", 1)
 	app.Call(a, "pay", "Pays a wage out of the party whose name is the signer's account in hex.", pay)
-	observer.Main(a)
+	return a
 }
+
+func main() { observer.Main(newPayroll()) }

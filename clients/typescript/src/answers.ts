@@ -49,7 +49,7 @@ export interface ChainOutcome extends Ending {
 
 /** An outcome as a chain's history has it. In the slots of release 0.1.0 it has no signer or method. */
 export interface PastOutcome extends ChainOutcome {
-  /** Of the leg on this chain. */
+  /** The account that the leg on this chain has acted for. Of an errand that commits, it is the party. */
   signer: string | undefined;
   method: string | undefined;
 }

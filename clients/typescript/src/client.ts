@@ -40,6 +40,7 @@ import { type KeyProof, keyQuery, verifyKeyProof } from "./proof/key.js";
 import { resumes, verifyListing, wantListing } from "./proof/listing.js";
 import { provisionalReadings, verifyReadings } from "./proof/read.js";
 import { assemble, gather } from "./proof/saved.js";
+import { partyOf } from "./proof/show.js";
 import { filterOf, keepsAll } from "./proof/span.js";
 import { ownQuery, planRead, slotOf } from "./read.js";
 import { maxAskBytes, sizeOf } from "./stream/connection.js";
@@ -134,7 +135,8 @@ export class Client {
     const { chains, signers, methods } = submission;
     for (const leg of outcome.legs) {
       const at = chains.indexOf(leg.chain);
-      Object.assign(leg, { signer: submission.body.legs[at]?.account ?? signers[at], method: methods[at] });
+      const signer = partyOf(methods[at], leg.events) ?? submission.body.legs[at]?.account ?? signers[at];
+      Object.assign(leg, { signer, method: methods[at] });
       const further = submission.body.legs[at]?.moreCalls?.length;
       if (further) leg.furtherCalls = further;
     }

@@ -9,8 +9,9 @@ import type { CallOptions } from "./options.js";
 
 /** The word of an errand's home, verified. */
 export interface Errand {
-  state: "open" | "committed" | "lapsed";
-  /** It has placed the errand, carried it or let it lapse. lookup gives the other legs of one that has committed. */
+  /** It is forfeited if the home has lost a bundle that may have carried it on its other chains. */
+  state: "open" | "committed" | "lapsed" | "forfeited";
+  /** It has placed the errand, carried it or ended it. lookup gives the other legs of one that has committed. */
   outcome: PastOutcome;
 }
 
@@ -18,6 +19,7 @@ const states = new Map<string, Errand["state"]>([
   ["_errand", "open"],
   ["_errand_done", "committed"],
   ["_errand_lapsed", "lapsed"],
+  ["_errand_forfeited", "forfeited"],
 ]);
 
 /** Only the events of an errand's home name the board. */
@@ -66,7 +68,7 @@ export async function findErrand(client: Client, home: string, id: string, optio
   return (await find(client, home, id.toLowerCase(), options))[0];
 }
 
-/** Is findErrand once the errand has committed or lapsed. */
+/** Is findErrand once the errand is no longer open. */
 export async function awaitErrand(
   client: Client,
   home: string,

@@ -92,7 +92,7 @@ export function errandsIn(receipt: { logs: Log[] }): Hex[] {
 }
 
 /** What has become of an errand. One that has committed has its bundle's id, and its leg on the home. */
-export type Errand = { state: "open" | "lapsed" } | { state: "committed"; bundle: Hex; leg: BundleOutcome["legs"][0] };
+export type Errand = { state: "open" | "lapsed" | "forfeited" } | { state: "committed"; bundle: Hex; leg: BundleOutcome["legs"][0] };
 
 /** Asks a server of the errand's home. It throws if that chain has placed none with the id. */
 export async function getErrand(home: Client, id: Hex): Promise<Errand> {
@@ -101,7 +101,7 @@ export async function getErrand(home: Client, id: Hex): Promise<Errand> {
   return errand;
 }
 
-/** Is getErrand once the errand has committed or lapsed. */
+/** Is getErrand once the errand is no longer open. */
 export async function waitForErrand(home: Client, id: Hex): Promise<Errand> {
   for (let pause = 50; ; pause = Math.min(2 * pause, 2000)) {
     const errand = await getErrand(home, id);

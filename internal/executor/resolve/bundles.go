@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -18,11 +19,14 @@ type ownReport struct {
 func hashReport(r *wire.Report) sig.Hash { return sig.Digest("harborline/own-report/1", r) }
 
 func (c *Chain) sameReport(a, b *wire.Report) bool {
-	return a.Slot == b.Slot && a.Prev == b.Prev && (a.Fingerprint == b.Fingerprint || c.slot <= c.cfg.ForgivenUntil) &&
-		slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
-			return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains) &&
-				slices.Equal(a.Values, b.Values)
-		})
+	return a.Slot == b.Slot && a.Prev == b.Prev && (a.Fingerprint == b.Fingerprint || c.slot <= c.cfg.ForgivenUntil) && sameVerdicts(a, b)
+}
+
+func sameVerdicts(a, b *wire.Report) bool {
+	return slices.EqualFunc(a.Verdicts, b.Verdicts, func(a, b wire.Verdict) bool {
+		return a.ID == b.ID && a.Place == b.Place && a.Reason == b.Reason && slices.Equal(a.Chains, b.Chains) &&
+			slices.Equal(a.Values, b.Values)
+	})
 }
 
 func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
@@ -63,13 +67,15 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
-	if r.MadeBy(c.cfg.Chain) && c.forfeits() {
-		c.confirmed = r.Slot
-	} else if r.MadeBy(c.cfg.Chain) {
-		if len(c.unconfirmed) == 0 || !c.sameReport(c.unconfirmed[0].Report, r) {
+	if r.MadeBy(c.cfg.Chain) {
+		switch {
+		case c.forfeits():
+		case len(c.unconfirmed) > 0 && c.sameReport(c.unconfirmed[0].Report, r):
+			c.unconfirmed = slices.Delete(c.unconfirmed, 0, 1)
+		case c.slot > c.cfg.ForgivenUntil || !c.alignReports(r):
 			return fmt.Errorf("%w: the one for slot %d, admitted in slot %d", ErrDiverged, r.Slot, c.slot)
 		}
-		c.confirmed, c.unconfirmed = r.Slot, slices.Delete(c.unconfirmed, 0, 1)
+		c.confirmed = r.Slot
 	}
 	for i := range r.Verdicts {
 		if it := c.openLeg(&r.Verdicts[i]); it != nil {
@@ -185,7 +191,11 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 	}
 	c.ended = append(c.ended, outcome)
 	c.endedFor = append(c.endedFor, it.gateway)
-	c.endedBy = append(c.endedBy, wire.Call{Signer: it.account(), Method: it.method})
+	by := wire.Call{Signer: it.account(), Method: it.method}
+	if it.method == errand.Call && !c.quirks().CouriersSign {
+		by.Signer = errand.Actor(by, outcome.Events)
+	}
+	c.endedBy = append(c.endedBy, by)
 	if it.changesKeys() {
 		c.unretired.forget(it.account())
 		c.revocations.changed[it.account()] = true

@@ -205,7 +205,9 @@ func (c *Chain) hasWorked() bool {
 func (c *Chain) admitBatches(final Store, in *Input) {
 	for i := range in.Batches {
 		c.lastWork, c.lastBatch = c.slot, c.slot
-		c.boundGrowth()
+		if c.boundGrowth(); len(in.Batches[i].Entries) == 0 { // as a lost one is
+			c.doubtErrands()
+		}
 		c.admitBatch(&in.Batches[i], final, in.Lagging)
 	}
 }

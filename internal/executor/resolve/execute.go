@@ -51,7 +51,9 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 	it.signer, it.method, it.several, it.call = e.Leg.Signer, e.Leg.Method, len(e.Leg.MoreCalls) > 0, e.Call
 	_, it.args = e.Leg.AsOneCall()
 	it.refusal = c.advanceLane(e, lane)
-	c.authorize(it, &e.Leg)
+	if c.authorize(it, &e.Leg); !it.refused() && c.carriesDoubtedErrand(it) {
+		it.refusal = errandInDoubt
+	}
 	if len(h.Legs) == 1 && c.cfg.Suspended {
 		it.refusal = wire.Reason{Cause: wire.Lagging}
 	}
@@ -133,6 +135,14 @@ func (c *Chain) start(it *item) {
 		return
 	}
 	it.postponed = false
+	if c.isLapse(it) {
+		if it.doubted = c.doubted(); c.lapseMustWait(it) {
+			if c.wait(it, deferred) {
+				c.setTimer(it, c.slot+1)
+			}
+			return
+		}
+	}
 	if c.waitForSender(it) {
 		return
 	}

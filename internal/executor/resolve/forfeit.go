@@ -3,6 +3,7 @@ package resolve
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/protocol/quirk"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -16,6 +17,11 @@ var forfeited = wire.Reason{Cause: wire.Failed, Name: "forfeited", Detail: "its 
 func (c *Chain) forfeits() bool {
 	until := c.cfg.Forfeit
 	return until != 0 && (c.slot <= until || (c.confirmed <= until && c.slot <= c.confirmed+c.cfg.Params.Deadline))
+}
+
+// heedsErrandsInForfeit goes by the rules that admitted the forfeit, since only that has given the earlier slots their results.
+func (c *Chain) heedsErrandsInForfeit() bool {
+	return c.forfeits() && !quirk.Of(quirk.Under(max(c.cfg.ForfeitRules, c.cfg.App.Rules()))).BlindForfeits
 }
 
 // dropVerdicts begins each such slot. Only the first finds anything to drop.
@@ -47,14 +53,21 @@ func (c *Chain) awaitLog(it *item) {
 // commitOrForfeit is the run of a leg whose bundle has committed.
 func (c *Chain) commitOrForfeit(it *item) {
 	if it.refused() || c.migration.active() {
-		c.record(it, forfeited, c.cfg.Chain)
+		c.forfeit(it)
 		return
 	}
 	result := c.invoke(it, terms{setting: c.setting(), sees: finalState})
 	if result.Err != nil || !it.amounts.keepsValues(c.cfg.Chain, result.Values) {
-		c.record(it, forfeited, c.cfg.Chain)
+		c.forfeit(it)
 		return
 	}
 	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
 	c.record(it, wire.Reason{}, 0)
+}
+
+func (c *Chain) forfeit(it *item) {
+	if c.mayBeHomeLeg(it) {
+		c.doubtErrands()
+	}
+	c.record(it, forfeited, c.cfg.Chain)
 }

@@ -76,6 +76,7 @@ type item struct {
 	// Nothing below is part of the chain's state.
 	call        app.Runnable
 	announcedIn wire.Slot // only to tell whether that was in this slot
+	doubted     wire.Time // of a lapse: as app.Invocation has it, set before each run
 	phase       phase     // while it is ready
 	room        room
 	kept        bool // it has outlived its first try, and is in Chain.items

@@ -51,7 +51,8 @@ type Config struct {
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot
 	// Forfeit is the slot that admitted a checkpoint by which the chain may have to follow its verdicts now (forfeit.go), or 0.
-	Forfeit wire.Slot
+	Forfeit      wire.Slot
+	ForfeitRules wire.Rules // the chain's in that slot
 	// Running, if not nil, is told of each run. No result depends on it.
 	Running *Running
 	// Trace, if not nil, records the runs of one call.

@@ -57,7 +57,7 @@ func (c *Chain) agenda() app.Agenda {
 func (c *Chain) hasAppointments() bool { return c.alarm != 0 || len(c.keys.rescheduled) > 0 }
 
 func (c *Chain) keepsAppointments() bool {
-	return !c.migration.active() && !c.cfg.Suspended && !c.forfeits()
+	return !c.migration.active() && !c.cfg.Suspended && (!c.forfeits() || c.heedsErrandsInForfeit())
 }
 
 // startScheduled passes over an appointment that unresolved work may yet replace or take back.
@@ -127,7 +127,11 @@ func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 // retryScheduled follows the abort of a scheduled call that its application has not refused.
 func (c *Chain) retryScheduled(it *item) {
 	again := app.Appointment{By: app.SchedulerOf(it.signer), At: c.time.Add(retryAfter), Method: it.method, Args: it.args}
-	c.keys.write(c.keys.get(app.AppointmentKey(it.id)), codec.Encode(&again))
+	key := app.UnnamedAppointmentKey(it.id)
+	if c.quirks().NameableRetries {
+		key = app.AppointmentKey(it.id)
+	}
+	c.keys.write(c.keys.get(key), codec.Encode(&again))
 }
 
 // setAlarm ends a slot. It reports whether the chain has to ask for the time.

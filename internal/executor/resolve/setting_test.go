@@ -24,6 +24,7 @@ type lone struct {
 	salt     byte
 	outcomes wire.Outcomes
 	digests  hash.Hash // if not nil, it takes that of each slot
+	onStep   func(resolve.Input, *resolve.Output)
 }
 
 func newLone(t testing.TB, a app.Machine, state resolve.Map) *lone {
@@ -38,6 +39,9 @@ func (l *lone) step(in resolve.Input) {
 	require.NoError(l.t, err)
 	if l.digests != nil {
 		l.digests.Write(out.Digest[:])
+	}
+	if l.onStep != nil {
+		l.onStep(in, out)
 	}
 	if l.outcomes = append(l.outcomes, out.Outcomes...); out.Report != nil {
 		l.own = append(l.own, *out.Report)

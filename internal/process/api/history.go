@@ -9,6 +9,7 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
 	pb "harborline.example/harborline/proto/harborline/v1"
@@ -114,7 +115,7 @@ func (s *service) showListed(l *wire.Listed) *pb.WatchResponse_Outcome {
 		Result: showJSON(o.Result), Events: showEvents(o.Events), Time: showTime(l.Time), Method: text(l.Method),
 	}
 	if l.Call != (wire.Call{}) {
-		shown.Signer = l.Signer.String()
+		shown.Signer = errand.Actor(l.Call, o.Events).String()
 	}
 	return shown
 }

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -85,7 +86,7 @@ func (s *assetSearch) add(account sig.PublicKey, listing []byte) {
 	for i := range outcomes {
 		for _, event := range outcomes[i].Outcome.Events {
 			var named struct{ Asset string }
-			if !concerns(account, &outcomes[i], event) || json.Unmarshal(event.Data, &named) != nil || !assetName.MatchString(named.Asset) {
+			if !concerns(account, errand.Actor(outcomes[i].Call, outcomes[i].Outcome.Events), event) || json.Unmarshal(event.Data, &named) != nil || !assetName.MatchString(named.Asset) {
 				continue
 			}
 			if at, known := slices.BinarySearch(s.assets, named.Asset); !known && len(s.assets) < maxChainAssets {

@@ -148,15 +148,15 @@ func inRange(l *wire.Listing, outcomes []wire.Listed) bool {
 	return !slices.ContainsFunc(outcomes, func(o wire.Listed) bool { return outside(o.Position) })
 }
 
-// concerns reports whether an account has signed an event's call, or is named in it. All concern the zero account.
-func concerns(account sig.PublicKey, l *wire.Listed, event wire.Event) bool {
-	return account == (sig.PublicKey{}) || l.Signer == account || strings.Contains(string(event.Data), account.String())
+// concerns reports whether an account has made an event's call, or is named in it. All concern the zero account.
+func concerns(account, actor sig.PublicKey, event wire.Event) bool {
+	return account == (sig.PublicKey{}) || actor == account || strings.Contains(string(event.Data), account.String())
 }
 
 func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire.Listed) historyRow {
 	row := historyRow{
 		mark: mark{l.Position, chain}, ID: l.Outcome.ID, Chain: e.chainName(chain), Slot: l.Slot,
-		Millis: l.Time.Std().UnixMilli(), Signer: l.Signer, Method: l.Method,
+		Millis: l.Time.Std().UnixMilli(), Signer: errand.Actor(l.Call, l.Outcome.Events), Method: l.Method,
 		idleLapse: l.Method == errand.Lapse && l.Outcome.Place.Batch == wire.ScheduledBatch && len(l.Outcome.Events) == 0,
 	}
 	if reason := l.Outcome.Reason; reason.Cause != wire.Committed {
@@ -168,7 +168,7 @@ func (e *explorer) historyRow(account sig.PublicKey, chain wire.ChainID, l *wire
 	}
 	for _, event := range l.Outcome.Events {
 		switch {
-		case !concerns(account, l, event):
+		case !concerns(account, row.Signer, event):
 		case len(row.Events) == maxShownEvents:
 			row.MoreEvents++
 		default:

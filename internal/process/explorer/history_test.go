@@ -183,6 +183,16 @@ func (lapses) Listing(_ context.Context, _ wire.ChainID, wanted wire.Selection) 
 	return reply, nil
 }
 
+func TestAnErrandsPaymentIsItsPartysAndNotItsCouriers(t *testing.T) {
+	e, courier, party := &explorer{network: network}, sig.PublicKey{1}, sig.PublicKey{2}
+	done := wire.Event{Name: errand.EventDone, Data: []byte(`{"party":"` + party.String() + `"}`)}
+	listed := wire.Listed{Call: wire.Call{Signer: courier, Method: errand.Call}, Outcome: wire.Outcome{Events: []wire.Event{done, {Name: "transfer"}}}}
+	row := e.historyRow(party, 1, &listed)
+	require.Equal(t, party, row.Signer)
+	require.Len(t, row.Events, 2)
+	require.Empty(t, e.historyRow(courier, 1, &listed).Events)
+}
+
 func TestALapseThatDidNothingIsHidden(t *testing.T) {
 	e := &explorer{network: network, source: lapses{}}
 	rows := e.outcomes(t.Context(), sig.PublicKey{}, []chainVersion{{name: "chain-1"}}, bookmark{}).Rows

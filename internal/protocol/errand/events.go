@@ -13,6 +13,8 @@ const (
 	EventPlaced = "_errand"
 	EventDone   = "_errand_done"
 	EventLapsed = "_errand_lapsed"
+	// EventForfeited takes the place of EventLapsed if the home has lost a bundle that may have carried the errand.
+	EventForfeited = "_errand_forfeited"
 )
 
 // Board is the account that a home names in these events. So its history lists the chain's errands, and proves that none is left out.
@@ -25,6 +27,16 @@ type Notice struct {
 	Board sig.PublicKey `json:"board,omitzero"`
 	// Part is the next PartBytes of a placed errand, or its rest.
 	Part []byte `json:"part,omitempty"`
+}
+
+// Actor returns the account that has acted in an outcome. Before version 7 of the rules, history has a courier in a party's place.
+// An abort has no events, and stays its courier's, since anybody can claim a party.
+func Actor(call wire.Call, events []wire.Event) sig.PublicKey {
+	var n Notice
+	if call.Method == Call && len(events) > 0 && events[0].Name == EventDone && json.Unmarshal(events[0].Data, &n) == nil {
+		return n.Party
+	}
+	return call.Signer
 }
 
 // PartBytes is what fits in one event beside the other fields.
@@ -52,7 +64,7 @@ func Read(home wire.ChainID, events []wire.Event) (news []News) {
 	var gathered []byte
 	for _, event := range events {
 		var n Notice
-		if !slices.Contains([]string{EventPlaced, EventDone, EventLapsed}, event.Name) || json.Unmarshal(event.Data, &n) != nil || n.Board != Board {
+		if !slices.Contains([]string{EventPlaced, EventDone, EventLapsed, EventForfeited}, event.Name) || json.Unmarshal(event.Data, &n) != nil || n.Board != Board {
 			continue
 		} else if event.Name != EventPlaced {
 			news = append(news, News{Event: event.Name, ID: n.ID})

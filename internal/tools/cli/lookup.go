@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/proof"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -146,7 +147,8 @@ func (in *Invocation) confirmCommit(said *client.Outcome, among []string) (*clie
 		var outcome *client.Outcome
 		if outcome, err = in.client.Lookup(in.ctx, said.ID, chains...); err == nil {
 			for i := 0; outcome.Committed() && i < len(legs); i++ {
-				outcome.Legs[i].Signer, outcome.Legs[i].Method = cmp.Or(legs[i].Account, legs[i].Signer), legs[i].Method
+				shown, call := &outcome.Legs[i], wire.Call{Signer: cmp.Or(legs[i].Account, legs[i].Signer), Method: legs[i].Method}
+				shown.Signer, shown.Method = errand.Actor(call, shown.Events), call.Method
 			}
 			return outcome, nil
 		}

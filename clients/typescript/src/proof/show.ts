@@ -33,7 +33,15 @@ export function showPastOutcome(
 ): Omit<PastOutcome, "index"> {
   const known = when.time === 0n ? undefined : call;
   const shown = showOutcome(network, outcome, chain, when);
-  return Object.assign(shown, { signer: known?.signer, method: known && fromUtf8(known.method) });
+  const method = known && fromUtf8(known.method);
+  return Object.assign(shown, { signer: partyOf(method, shown.events) ?? known?.signer, method });
+}
+
+/** Returns the account that a leg has acted for, if it has carried an errand. Its signer is then only the courier. */
+export function partyOf(method: string | undefined, [first]: ChainOutcome["events"]): string | undefined {
+  return method === "_errand" && first?.name === "_errand_done"
+    ? (first.data as { party?: string } | null)?.party
+    : undefined;
 }
 
 export function showOutcome(

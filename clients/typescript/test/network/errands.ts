@@ -32,7 +32,7 @@ export function testErrands({ program, dir, genesis, url, alice, bob }: LocalNet
     const party = partyAccount(client.network.chain("payroll").id, alice.account);
     await send("payments", "transfer", { to: party, amount: 3 });
     const { state, outcome } = await end;
-    assert.equal(state, "committed");
+    assert.deepEqual([state, outcome.signer], ["committed", party]);
     const { legs } = await client.lookup(outcome.id, ["payments"]);
     assert.deepEqual(legs[0]?.events.at(-1)?.data, { to: bob.account, amount: 3 });
 
@@ -49,6 +49,7 @@ export function testErrands({ program, dir, genesis, url, alice, bob }: LocalNet
       await page
         .locator("dl", { hasText: new RegExp(`For the party${alice.account} of payroll.*callstransfer`) })
         .waitFor();
+      await page.locator(".payments .signer", { hasText: party.slice(0, 10) }).waitFor();
       assert.deepEqual(errors, []);
     });
   });

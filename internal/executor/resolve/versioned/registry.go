@@ -34,11 +34,15 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 	if n.Registered(chain) != 0 { // a chain of the genesis has missed no change of keys
 		owner = entry.Owner
 	}
+	forfeit, forfeitRules := n.Forfeit(chain, slot), wire.Rules(0)
+	if forfeit != 0 {
+		forfeitRules = min(n.ChainRulesAt(chain, forfeit), wire.NewestRules)
+	}
 	return resolve.Config{
 		Chain: chain, App: application, Upgraded: upgraded, Returned: returned, Params: n.Params,
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap(n, chain, entry, slot),
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
-		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: n.Forfeit(chain, slot), EVM: entry.Options.EVM,
+		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: forfeit, ForfeitRules: forfeitRules, EVM: entry.Options.EVM,
 		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Shared: shared, Sixth: wire.FirstSlotUnder(n, 6),
 	}
 }

@@ -9,12 +9,19 @@ const stages = new Map([
   ["_errand", "is placed"],
   ["_errand_done", "is carried"],
   ["_errand_lapsed", "has lapsed"],
+  ["_errand_forfeited", "is forfeited, and may have committed on its other chains"],
 ]);
 
 /** Returns what an event says of an errand, or null. */
 export function errandNews({ name, data }) {
   const { id, party } = (stages.has(name) && parse(data)) || {};
   return [id, party].every((hex) => fits(/^[0-9a-f]{64}$/, hex)) ? { stage: stages.get(name), id, party } : null;
+}
+
+/** Returns the account that a leg has acted for, if it has carried an errand. Its signer is then only the courier. */
+export function partyOf({ method }, outcome) {
+  const [first] = outcome?.events ?? [];
+  return method === "_errand" && first?.name === "_errand_done" ? errandNews(first)?.party : undefined;
 }
 
 /** A long errand is placed in several events, of which this keeps the first. */

@@ -1,6 +1,6 @@
 import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
-import { errandFacts, errandNews, errandText, withoutErrandParts } from "./errands.js";
+import { errandFacts, errandNews, errandText, partyOf, withoutErrandParts } from "./errands.js";
 import {
   bytes,
   chainLink,
@@ -156,7 +156,7 @@ const accountLink = (account) => hexLink("account", account);
 function paymentsPanel({ legs, reason }, committed) {
   const stated = legs.flatMap(({ chain, call, outcome }) => {
     if (!call) return [];
-    const payer = call.account ?? call.signer;
+    const payer = partyOf(call, outcome) ?? call.account ?? call.signer;
     const payments = committed
       ? (outcome?.events ?? []).map((event) => announcedPayment(chain, event)).filter(Boolean)
       : [call, ...(call.then ?? [])].flatMap((each) => requestedPayments(chain, payer, each));
