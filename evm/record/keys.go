@@ -45,6 +45,14 @@ func CodeKey(hash common.Hash) string { return "c/" + string(hash[:]) }
 // SlotKey has a word of a contract's storage.
 func SlotKey(a common.Address, slot common.Hash) string { return "s/" + string(a[:]) + string(slot[:]) }
 
+// OwnerOf returns the contract of a SlotKey or a LimbKey.
+func OwnerOf(key string) (_ common.Address, is bool) {
+	if len(key) < len("s/")+common.AddressLength || (key[:2] != "s/" && key[:2] != "k/") {
+		return common.Address{}, false
+	}
+	return common.Address([]byte(key[2:][:common.AddressLength])), true
+}
+
 // FeesKey is a counter of all the gas that has been paid for, on a chain with a recipient of fees.
 const FeesKey = "fees"
 

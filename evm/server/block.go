@@ -30,6 +30,8 @@ type chain struct {
 	store   *store
 	catchUp *catchUp
 	sponsor *sponsor
+	// deadline is the network's, for bundles.
+	deadline client.Slot
 	// versionAt gives the application's.
 	versionAt func(client.Slot) uint32
 	rulesAt   func(client.Slot) wire.Rules

@@ -102,8 +102,12 @@ func (a tracesAPI) TraceCall(ctx context.Context, call callArgs, at *rpc.BlockNu
 	if err != nil {
 		return nil, err
 	}
+	gas := call.gasUpTo(s, params.MaxTxGas)
+	if orZero(config).BlockOverrides.Time == nil {
+		call.heedOverdue(ctx, s, gas)
+	}
 	return orZero(config).trace(ctx, s, new(tracers.Context), 0, func(o machine.Options) error {
-		_, err := call.run(s, call.gasUpTo(s, params.MaxTxGas), o)
+		_, err := call.run(s, gas, o)
 		return err
 	})
 }

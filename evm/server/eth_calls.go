@@ -58,7 +58,11 @@ func (a callsAPI) Call(
 	if err != nil {
 		return nil, err
 	}
-	effect, err := call.succeed(ctx, s, call.gasUpTo(s, maxCallGas))
+	gas := call.gasUpTo(s, maxCallGas)
+	if orZero(block).Time == nil {
+		call.heedOverdue(ctx, s, gas)
+	}
+	effect, err := call.succeed(ctx, s, gas)
 	if err != nil {
 		return nil, err
 	}

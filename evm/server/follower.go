@@ -110,7 +110,9 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 	if head := f.chain.store.head(); head.number() == number { // a recovery has lost just the slot that closed it
 		return &client.Error{Code: client.CodeRolledBack, Rollback: &client.Rollback{Kept: head.closedBy - 1}}
 	}
+	lastSecond := uint64(now.Unix()) // a block has one second
 	if f.open == nil {
+		lastSecond = f.chain.store.head().header.Time
 		f.open = f.chain.store.openNext(f.chain.newBlock(number, uint64(now.Unix())))
 	}
 	mined, err := decodeSlot(outcomes, f.chain.rulesAt(slot))
@@ -118,7 +120,7 @@ func (f *follower) takeSlot(ctx context.Context, outcomes []client.ChainOutcome)
 		return err
 	}
 	f.open.block.header.Nonce = types.EncodeNonce(uint64(slot))
-	f.open.add(mined)
+	f.open.add(append(mined, f.chain.noteErrands(f.open.state.get, lastSecond, outcomes)...))
 	f.onSlot(mined)
 	if f.blocks.Closed < number {
 		f.nextTick.Reset(f.blocks.DueAt(f.chain.options).Std().Sub(now))

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/client"
+	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/errand"
+	"harborline.example/harborline/internal/protocol/wire"
+)
+
+func toldOf(name string, n errand.Notice) client.Event {
+	n.Board = errand.Board
+	data, _ := json.Marshal(n)
+	return client.Event{Name: name, Data: data}
+}
+
+// placing is the outcome that places an errand with a call at home.
+func placing(party, callee common.Address, until time.Time) (o client.ChainOutcome, id sig.Hash) {
+	args, _ := json.Marshal(record.Leg{Calls: []record.Call{{To: callee}}})
+	data, _ := json.Marshal(errand.Terms{
+		Home: 1, Party: errand.PartyOf(party), Until: wire.TimeOf(until), Depth: 1,
+		Legs: []errand.Leg{{Chain: 1, Calls: []errand.Step{{Method: record.MethodCalls, Args: args}}}, {Chain: 2}},
+	})
+	for part := range slices.Chunk(data, errand.PartBytes) {
+		o.Events = append(o.Events, toldOf(errand.EventPlaced, errand.Notice{ID: errand.IDOf(data), Part: part}))
+	}
+	return o, errand.IDOf(data)
+}
+
+func ending(name string, id sig.Hash) client.ChainOutcome {
+	return client.ChainOutcome{Events: []client.Event{toldOf(name, errand.Notice{ID: id})}}
+}
+
+func TestNoCallSeesAnErrandsEndWhileItMayStillCommit(t *testing.T) {
+	l, fs := newTestLog(t), vfs.NewMem()
+	var s *testServer
+	open := func() {
+		s = openTestServer(t, fs)
+		s.id, s.deadline = 1, 3
+	}
+	open()
+	defer func() { s.close() }()
+	start := l.now.Unix()
+	party, callee, other, last := common.Address{0xa1}, common.Address{0xa2}, common.Address{0xa3}, common.Address{0xa4}
+	clock := hexutil.Bytes(program.New().Push(0).Op(vm.SLOAD, vm.TIMESTAMP).Push(0).Op(vm.MSTORE).Return(0, 32).Bytes())
+	// Each of those contracts reads its storage, and returns the time.
+	secondsAt := func(block quantity) (seen []int64) {
+		for _, to := range []common.Address{party, callee, other, last} {
+			call, code := object{"to": to}, object{to.Hex(): object{"code": clock}}
+			answer := answerTo[common.Hash](s, "eth_call", call, block, code)
+			traced := answerTo[struct{ ReturnValue common.Hash }](s, "debug_traceCall", call, block, object{"stateOverrides": code})
+			require.Equal(t, answer, traced.ReturnValue)
+			seen = append(seen, answer.Big().Int64()-start)
+		}
+		return seen
+	}
+
+	late, lateID := placing(party, callee, l.now.Add(2*time.Second))
+	prompt, promptID := placing(other, other, l.now.Add(2*time.Second))
+	unheard, _ := placing(last, last, l.now.Add(3*time.Second)) // as if an earlier release had followed its end
+	l.slot(time.Second, late, prompt, unheard)
+	s.follow(l)
+	require.Eventually(t, func() bool { return s.store.disk.head().number() == 1 }, time.Minute, time.Millisecond)
+	s.close()
+	open()
+
+	l.slot(2*time.Second, ending(errand.EventLapsed, promptID))
+	l.slot(time.Second)
+	l.slot(time.Second, ending(errand.EventDone, lateID))
+	l.slot(time.Second)
+	l.slot(time.Second)
+	s.follow(l)
+	for i, want := range [][]int64{{1, 1, 1, 1}, {1, 1, 3, 2}, {1, 1, 4, 2}, {5, 5, 5, 2}, {6, 6, 6, 2}, {7, 7, 7, 7}} {
+		require.Equal(t, want, secondsAt(quantity(i+1)), "in block %d", i+1)
+	}
+}
