@@ -1,7 +1,6 @@
 package simulate
 
 import (
-	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/base/sig"
@@ -128,12 +127,12 @@ func (d *drops) judge(chain wire.ChainID, out *resolve.Output, missedReports uin
 		return
 	}
 	d.holds(dropsAbortNothing, missedReports == 0, "a report of chain %d has missed the log by slot %d", chain, out.Slot)
-	late := slices.IndexFunc(out.Outcomes, func(o wire.Outcome) bool {
+	for i, o := range out.Outcomes {
 		// Under the legacy rules a leg may wait for a key until its deadline.
 		cause, waitsLong := o.Reason.Cause, !d.uncontended && d.log.state.Registry().RulesAt(o.Place.Slot).Legacy()
-		return cause == wire.Lagging || (cause == wire.TimedOut && !waitsLong) || (d.uncontended && cause == wire.Conflict)
-	})
-	if late >= 0 {
-		d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, out.Outcomes[late])
+		waitsNever := d.uncontended && !d.racesForErrand(o.ID, out.Calls.At(i))
+		if cause == wire.Lagging || (cause == wire.TimedOut && !waitsLong) || (waitsNever && cause == wire.Conflict) {
+			d.fail(dropsAbortNothing, "slot %d of chain %d has the outcome %+v", out.Slot, chain, o)
+		}
 	}
 }

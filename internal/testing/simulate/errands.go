@@ -16,16 +16,13 @@ import (
 // FirstErrands is the first seed with errands. The ninth tenth of every hundred million seeds has them, also among the disasters.
 const FirstErrands = 80_000_000
 
-// hasErrands leaves out the seeds in which only blocks are dropped, since those want no conflict, and couriers race.
-func hasErrands(seed uint64) bool {
-	return seed%100_000_000/10_000_000 == FirstErrands/10_000_000 && !hasLostBatches(seed) && seed%dropsEvery != 0
-}
+func hasErrands(seed uint64) bool { return seed%100_000_000/10_000_000 == FirstErrands/10_000_000 }
 
 // Errands meet the traffic's holds, and change nothing that it reads. So a serial run of the traffic alone still gives every result.
 const (
 	callHire, callChore, callMourn = "hire", "chore", "mourn"
 	eventChore, eventMourned       = "chore", "mourned"
-	mostErrands                    = 30 // in one run, with tokens from 1
+	mostErrands                    = 30 // in one storm
 	party                          = "crew"
 )
 
@@ -79,16 +76,20 @@ func declareErrands(a *app.Application) {
 	})
 }
 
-// scheduleErrands has honest chains place errands throughout the storm, some of them with a leg on the lying chain.
+// scheduleErrands has honest chains place errands throughout the storm that begins now, some of them with a leg on the lying chain.
 func (r *run) scheduleErrands() {
 	if !hasErrands(r.result.Seed) {
 		return
 	}
-	r.carried = map[wire.ID]*wire.Submission{}
-	for token := range uint32(mostErrands - r.Rand.IntN(20)) {
+	if r.carried == nil {
+		r.carried = map[wire.ID]*wire.Submission{}
+	}
+	for range mostErrands - r.Rand.IntN(20) {
+		r.lastToken++
+		token := r.lastToken
 		r.After(100*ms+r.Upto(r.calmAt-200*ms), func() {
 			home := pick(r, r.honestChains...)
-			leg := wire.Leg{Method: callHire, Args: asJSON(r.drawOrder(home, token+1))}
+			leg := wire.Leg{Method: callHire, Args: asJSON(r.drawOrder(home, token))}
 			r.post(wire.Header{Legs: []wire.LegRef{{Chain: home}}}, []wire.Leg{leg})
 		})
 	}
@@ -101,7 +102,7 @@ func (r *run) drawOrder(home wire.ChainID, token uint32) order {
 	}
 	for range o.Chains {
 		c := chore{Token: token}
-		if r.Chance(0.3) {
+		if r.Chance(0.3) && !r.drops.uncontended {
 			c.Steps = append(c.Steps, pick(r, step{Op: opPeek, Key: r.traffic.key(registers)}, step{Op: opCount, Key: r.traffic.key(purses)}))
 		} else if r.Chance(0.05) {
 			c.Steps = append(c.Steps, step{Op: opRefuse})
@@ -126,6 +127,11 @@ func (r *run) drawOrder(home wire.ChainID, token uint32) order {
 	return o
 }
 
+// racesForErrand marks the calls that meet at an errand's counter: those of its couriers, and its end.
+func (r *run) racesForErrand(id wire.ID, by wire.Call) bool {
+	return r.carried[id] != nil || by.Method == errand.Lapse
+}
+
 // errandFate is what a twin has seen of the errand with one token.
 type errandFate struct {
 	placed                       *errand.Placed // on its home
@@ -144,10 +150,10 @@ func (t *twin) noteErrands(out *resolve.Output) {
 	if t.carried == nil {
 		return
 	}
-	for _, o := range out.Outcomes {
+	for i, o := range out.Outcomes {
 		if s := t.carried[o.ID]; s != nil && s.Legs[s.Header.LegOn(t.chain)].Method == errand.Call {
 			t.saw("errand/" + o.Reason.Cause.String() + " " + o.Reason.Name)
-			t.checkShape(s, &o)
+			t.checkShape(s, &o, out.Calls.At(i))
 		}
 		for _, news := range errand.Read(t.chain, o.Events) {
 			t.noteNews(news, out.Time)
@@ -166,11 +172,14 @@ func (t *twin) noteErrands(out *resolve.Output) {
 	}
 }
 
-func (t *twin) checkShape(s *wire.Submission, o *wire.Outcome) {
+func (t *twin) checkShape(s *wire.Submission, o *wire.Outcome, by wire.Call) {
 	var terms errand.Terms
 	if h := &s.Header; o.Reason.Cause == wire.Committed && json.Unmarshal(s.Legs[h.LegOn(t.chain)].Args, &terms) == nil {
 		t.holds(errandWhole, slices.Equal(h.Chains(), terms.Chains()) && h.Decider == terms.Decider && slices.Equal(h.Amounts, terms.OpenAmounts()),
 			"a bundle with the header %+v has carried the errand %+v", h, terms)
+		if t.state.Registry().ChainRulesAt(t.chain, t.state.Slot).Since7() {
+			t.holds(errandWhole, by.Signer == errand.PartyAccount(terms.Home, terms.Party), "history has the errand %+v under %s", terms, by.Signer)
+		}
 	}
 }
 
@@ -198,7 +207,7 @@ func (l *finalLog) checkErrands() {
 	if l.carried == nil {
 		return
 	}
-	for token := range uint32(mostErrands + 1) {
+	for token := range l.lastToken + 1 {
 		var chains []wire.ChainID
 		for _, home := range l.honestChains {
 			if f := l.twin(home).errands[token]; f != nil && f.placed != nil && f.done > 0 {
@@ -224,7 +233,7 @@ func (l *finalLog) checkErrands() {
 // endlessErrand names one that is past its end on a chain that is not suspended, and has neither committed nor been mourned.
 func (r *run) endlessErrand() string {
 	for _, chain := range r.honestChains {
-		for token := range uint32(mostErrands + 1) {
+		for token := range r.lastToken + 1 {
 			f := r.log.twin(chain).errands[token]
 			if f != nil && f.placed != nil && f.done+f.mourned == 0 && f.placed.Until <= r.log.state.Time &&
 				!r.registry.AbortsCallsOf(chain, r.log.state.Slot) {

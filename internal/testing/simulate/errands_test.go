@@ -31,3 +31,19 @@ func TestErrands(t *testing.T) {
 	summary := Sweep(t.Context(), FirstDisaster+FirstErrands+1, 4, time.Hour, func(r *Result) { t.Error(r) })
 	require.Positive(t, summary.Seen["checked/"+errandOnce])
 }
+
+func TestErrandsBesideDroppedBlocksAndLostBatches(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	for fault, seeds := range map[string]struct{ first, step uint64 }{
+		"drop/block": {FirstErrands, dropsEvery}, "disaster/batches are given up": {FirstLoss + FirstErrands + 1, 1},
+	} {
+		met := false
+		for i := uint64(0); !met && i < 30; i++ {
+			seen := Sweep(t.Context(), seeds.first+i*seeds.step, 1, time.Hour, func(r *Result) { t.Error(r) }).Seen
+			met = seen[fault] > 0 && seen["errand/"+errand.EventDone] > 0
+		}
+		require.True(t, met, fault)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/bench/traffic"
 	"harborline.example/harborline/internal/testing/sim"
@@ -122,7 +123,8 @@ func (t *twin) checkAuthority(out *resolve.Output) {
 			t.holds(keysAuthority, t.everListed(leg, out.Slot+1, out.Slot, true),
 				"chain %d commits submission %d after its key's removal", t.chain, s.plan.Number)
 		}
-		if o.Reason.Cause == wire.Committed || out.Calls[i].Signer != leg.Signer {
+		forParty := o.Reason.Cause == wire.Committed && leg.Method == errand.Call // which checkShape judges
+		if !forParty && (o.Reason.Cause == wire.Committed || out.Calls[i].Signer != leg.Signer) {
 			t.holds(keysAuthority, t.everListed(leg, o.Place.Slot, o.Place.Slot, true) && out.Calls[i].Signer == leg.ActsFor(),
 				"chain %d counts submission %d for %s, though its key was not listed", t.chain, s.plan.Number, out.Calls[i].Signer)
 		}

@@ -38,6 +38,7 @@ func (d *disaster) loseBatches() {
 	began := d.Elapsed()
 	d.calmAt = time.Second + d.Upto(time.Second) // the schedule counts from now
 	d.scheduleTraffic()
+	d.scheduleErrands()
 	d.calmAt += d.Elapsed()
 	d.awaitMoment()
 	chains, share := some(d.run, d.honestChains), pick(d.run, 0, 0.6, 1)

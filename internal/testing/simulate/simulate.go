@@ -119,6 +119,7 @@ type run struct {
 	everSuspended map[wire.ChainID]bool
 	traffic       *source
 	carried       map[wire.ID]*wire.Submission // that place or carry errands; nil in a run without any
+	lastToken     uint32                       // of an errand
 	reads         []*read                      // that a client believed
 	client        *believer
 	logReader     *logReader
