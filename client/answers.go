@@ -96,7 +96,7 @@ type Reading struct {
 // Decode unmarshals the result, or returns the application's refusal as an *Error with the application's code.
 func (r *Reading) Decode(into any) error {
 	if r.Reason.Cause != Committed {
-		return &Error{Code: Code(r.Reason.Name), Message: r.Reason.Detail, Chain: r.Chain}
+		return refusedBy(r.Chain, r.Reason)
 	}
 	return json.Unmarshal(r.Result, into)
 }

@@ -50,6 +50,9 @@ const (
 	CodeSlotNotReached = Code(refusal.SlotNotReached)
 )
 
+// CodeMigrating is a chain's refusal of a dry run or a query while it migrates its state. That ends by itself.
+const CodeMigrating Code = "migrating"
+
 // The client's own findings.
 const (
 	CodeOutdated   Code = "outdated"     // the network needs a newer format of clients than this library has
@@ -142,6 +145,15 @@ func (e *Error) shed() bool {
 
 // ofSender reports whether e sheds the load of one signer alone.
 func (e *Error) ofSender() bool { return e.Code == CodeSenderOverload || e.Code == CodePassUsedUp }
+
+// refusedBy converts a chain's refusal of a query.
+func refusedBy(chain string, reason wire.Reason) *Error {
+	e := &Error{Code: Code(reason.Name), Message: reason.Detail, Chain: chain}
+	if e.Code == CodeMigrating {
+		return e.after(time.Second)
+	}
+	return e
+}
 
 func badSubmission(err error) *Error {
 	no := refusal.OfSubmission(err)

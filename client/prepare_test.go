@@ -42,3 +42,13 @@ func TestPrepareFindsTheLegThatMustDecide(t *testing.T) {
 	require.Contains(t, string(outcome.Legs[2].Events[0].Data), `"amount":2000`)
 	require.JSONEq(t, string(run.Legs[2].Events[0].Data), string(outcome.Legs[2].Events[0].Data))
 }
+
+func TestAChainThatMigratesIsWorthAskingAgain(t *testing.T) {
+	for refusal, retryable := range map[*app.Error]bool{app.ErrMigrating: true, app.ErrBadArguments: false} {
+		reading := client.Reading{Chain: "notes", Reason: client.Reason{Cause: client.Failed, Name: refusal.Code}}
+		var e *client.Error
+		require.ErrorAs(t, reading.Decode(new(any)), &e)
+		require.EqualValues(t, refusal.Code, e.Code)
+		require.Equal(t, retryable, e.Retryable)
+	}
+}

@@ -4,7 +4,7 @@ import { base64Decode } from "@bufbuild/protobuf/wire";
 
 import type { DryRun, Query, Snapshot, TriedLeg } from "./answers.js";
 import { fromUtf8, isBytes } from "./codec.js";
-import { checkingInput, HarborlineError } from "./errors.js";
+import { checkingInput, fromRefusal, HarborlineError } from "./errors.js";
 import { bytesOfPart, fromJsonBytes, parseParts, stringifyJson } from "./json.js";
 import type { Network } from "./network.js";
 import { grantsHolds, type Submission } from "./submission.js";
@@ -32,7 +32,10 @@ export async function dryRun(network: Network, read: Read, submission: Submissio
   for (let round = 0; round <= wire.maxMessages + wire.maxAmounts; round++) {
     const snapshot = await read(trials(network, body, messages, amounts, discover), slot);
     const tried = snapshot.readings.map(({ chain, reason, result }) => {
-      if (reason) throw new HarborlineError("malformed", `${chain} refused the dry run: ${reason.detail}`);
+      if (reason) {
+        const retryAfterMs = reason.code === "migrating" ? 1000 : 0;
+        throw fromRefusal(reason.code, `${chain} refused the dry run: ${reason.detail}`, { chain, retryAfterMs });
+      }
       return triedIn(chain, result);
     });
     const sent = discover ? sentBy(body.header, tried) : messages;

@@ -75,6 +75,16 @@ test("an answer that is no dry run does not pass for one that succeeded", async 
   for (const answer of ["", "null", "[]", "7", "{"]) await assert.rejects(tried(answer), { code: "malformed" }, answer);
 });
 
+test("a chain that migrates refuses a dry run with its own code, and is worth a retry", async () => {
+  const readings = [{ chain: "chain-1", reason: { cause: "failed", code: "migrating", detail: "step 1" } }];
+  const read = (() => Promise.resolve({ slot: 7, readings })) as unknown as Read;
+  await assert.rejects(dryRun(network, read, withArgs("{}"), false), {
+    code: "migrating",
+    chain: "chain-1",
+    retryable: true,
+  });
+});
+
 test("a further call is refused if it says what its leg cannot honour", async () => {
   const call = { chain: "chain-1", method: "pay" };
   const draftWith = (more: object) => ({ legs: [{ ...call, then: [{ ...call, ...more }] }] });

@@ -110,7 +110,8 @@ func exitOf(code client.Code) int {
 	case client.CodeUnverified:
 		return exitUnverified
 	case client.CodeUnavailable, client.CodeTimeout, client.CodeSlotNotReached, client.CodeOverloaded,
-		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload, client.CodeChainSuspended, client.CodePassUsedUp:
+		client.CodeChainLagging, client.CodeOverQuota, client.CodeSenderOverload, client.CodeChainSuspended, client.CodePassUsedUp,
+		client.CodeMigrating:
 		return exitUnavailable
 	}
 	return exitFailed
