@@ -15,7 +15,7 @@ import {
   toHex,
 } from "viem";
 import type { Bundle, BundleOutcome, Call, EvmLeg, GoLeg } from "./bundle.js";
-import { type RegisteredChain, request } from "./chains.js";
+import { type RegisteredChain, registeredChain, request } from "./chains.js";
 import { systemAddress } from "./coin.js";
 import { checkFields, deciderOf, encodeBundle } from "./encode.js";
 
@@ -67,7 +67,9 @@ export async function errandCall(server: Client, bundle: Bundle, within = 60): P
       then: (evm?.then ?? []).map(callOf),
     };
   };
-  const decider = deciderOf(encoded);
+  // A lone leg elsewhere gets one on the home beside it. It then decides, or a contended chain would refuse it.
+  const only = bundle.legs.length === 1 ? bundle.legs[0]!.chain : undefined;
+  const decider = deciderOf(encoded) ?? (only && only !== (await registeredChain(server)).name ? only : undefined);
   const errand = {
     legs: bundle.legs.map(legOf),
     amounts: (bundle.amounts ?? []).map((amount) => ({ ...amount, setter: numberOf(amount.setter) })),
@@ -92,7 +94,8 @@ export function errandsIn(receipt: { logs: Log[] }): Hex[] {
 }
 
 /** What has become of an errand. One that has committed has its bundle's id, and its leg on the home. */
-export type Errand = { state: "open" | "lapsed" | "forfeited" } | { state: "committed"; bundle: Hex; leg: BundleOutcome["legs"][0] };
+export type Errand =
+  { state: "open" | "lapsed" | "forfeited" } | { state: "committed"; bundle: Hex; leg: BundleOutcome["legs"][0] };
 
 /** Asks a server of the errand's home. It throws if that chain has placed none with the id. */
 export async function getErrand(home: Client, id: Hex): Promise<Errand> {
