@@ -21,6 +21,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
+	"harborline.example/harborline/evm/port/watch"
 	"harborline.example/harborline/internal/base/system"
 	"harborline.example/harborline/internal/base/tomlfile"
 	"harborline.example/harborline/internal/tools/cli"
@@ -56,8 +57,8 @@ func defaultPlan() plan {
 
 // deploy returns the port's genesis data too.
 func (p *plan) deploy(ctx context.Context, node *ethclient.Client, key *ecdsa.PrivateKey, n *client.Network) (s port.Setting, data []byte, _ error) {
-	if n.Genesis.Drill {
-		return s, nil, errors.New("this is a drill's genesis")
+	if err := watch.CheckReal(n); err != nil {
+		return s, nil, err
 	} else if p.Threshold == 0 {
 		p.Threshold = uint64(2*len(p.Wardens)/3 + 1)
 	}

@@ -93,10 +93,14 @@ func newEthereumRig(t *testing.T, flags ...string) *rig {
 	return r
 }
 
-func newRig(t *testing.T) *rig {
-	r := newEmptyRig(t)
+func (r *rig) build() {
 	r.run("go", "build", "-C", "../../..", "-o", r.dir, "./cmd/harborline")
 	r.run("go", "build", "-o", r.dir, ".")
+}
+
+func newRig(t *testing.T) *rig {
+	r := newEmptyRig(t)
+	r.build()
 	r.makeNetwork()
 	r.start("network", r.path("harborline"), "start", r.path("net"))
 	r.until("the network runs", func() bool { return r.command(r.path("harborline"), "status").Run() == nil })

@@ -92,7 +92,7 @@ func reconcileCommand() *cobra.Command {
 	w.addFlags(cmd)
 	covered := cmd.Flags().Bool("covered", false, "the difference has been paid in, so let this warden go on")
 	return cli.Plain(cmd, func(in *cli.Invocation, _ []string) error {
-		p, _, err := w.open(cmd.Context())
+		p, _, err := w.open(cmd.Context(), true)
 		if err != nil {
 			return err
 		}

@@ -136,8 +136,10 @@ func runLocally(ctx context.Context, in *cli.Invocation, rpc string, chain cli.S
 		site: site{rpc, address{data.App.Contract}}, chain: chain.Name, folder: filepath.Join(chain.Dir, "watchers"), pause: localPause,
 		genesis: func() string { return filepath.Join(in.Dir, layout.GenesisFile) },
 	}
-	p, _, err := w.open(ctx)
-	if err != nil {
+	p, _, err := w.open(ctx, false)
+	if watch.IsForGood(err) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w\nIf the Ethereum node has been started anew, its port is gone: start a new local network too", err)
 	}
 	tasks := []func(context.Context) error{

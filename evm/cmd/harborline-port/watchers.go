@@ -52,9 +52,12 @@ func (w *watcher) addFlags(cmd *cobra.Command) {
 	need(cmd, "folder")
 }
 
-// open fails unless the contract is for this network.
-func (w *watcher) open(ctx context.Context) (*watch.Port, *client.Network, error) {
+// open fails unless the contract is for this network. Only those who just read may use it in a drill.
+func (w *watcher) open(ctx context.Context, onlyReads bool) (*watch.Port, *client.Network, error) {
 	n, err := client.LoadNetwork(w.genesis())
+	if err == nil && !onlyReads {
+		err = watch.CheckReal(n)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -158,8 +161,8 @@ func (w *watcher) command(cmd *cobra.Command, whose string, run func(context.Con
 		if err != nil {
 			return err
 		}
-		p, n, err := w.open(cmd.Context())
-		if err != nil {
+		p, n, err := w.open(cmd.Context(), false)
+		if ended = err; err != nil {
 			return err
 		}
 		lock, err := layout.Lock(w.folder)

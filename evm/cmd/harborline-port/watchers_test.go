@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
@@ -22,6 +23,7 @@ import (
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
+	"harborline.example/harborline/internal/process/daemon"
 	"harborline.example/harborline/internal/protocol/authority"
 )
 
@@ -143,4 +145,22 @@ func TestWardensReviewAWalletThatInheritedOtherKeys(t *testing.T) {
 		page, err := r.client.History(t.Context(), "port", client.HistoryOptions{Account: account})
 		return err == nil && slices.ContainsFunc(page.Outcomes, func(o client.ChainOutcome) bool { return o.Method == port.CallReview })
 	})
+}
+
+// A drill has the real network's id, but there is no other Ethereum for it.
+func TestNoRoleActsInADrill(t *testing.T) {
+	r := newEmptyRig(t)
+	r.build()
+	r.makeNetwork()
+	r.writeKey("any", guardian.Private())
+	genesis, err := os.ReadFile(r.path("net/genesis.json"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(r.path("drill.json"), bytes.Replace(genesis, []byte("{"), []byte(`{"drill":true,`), 1), 0o600))
+	for _, role := range []string{"warden", "guardian", "relay"} {
+		cmd := r.command(r.path("harborline-port"), role, "--genesis", r.path("drill.json"), "--key", r.path("any.key"), "--folder", r.path(role),
+			"--rpc", r.url(0), "--contract", port.Address{1}.String())
+		said, _ := cmd.CombinedOutput() // its code is checked
+		require.Contains(t, string(said), "drill's genesis")
+		require.Equal(t, daemon.ExitForGood, cmd.ProcessState.ExitCode())
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/port/ethereum"
 )
 
@@ -54,6 +55,14 @@ func (s stop) Unwrap() error { return s.error }
 func IsForGood(err error) bool {
 	_, is := errors.AsType[stop](err)
 	return is
+}
+
+// CheckReal must pass before anybody acts on Ethereum. A drill has the real network's id, so the real contract would obey its watchers.
+func CheckReal(n *client.Network) error {
+	if n.Genesis.Drill {
+		return stop{errors.New("this is a drill's genesis, and a signature, a veto or a deployment would act on the real Ethereum")}
+	}
+	return nil
 }
 
 // task is a step that is taken again and again.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,9 +32,6 @@ type Warden struct {
 
 // Run ends with ctx, or once the port's history has lost what was signed.
 func (w *Warden) Run(ctx context.Context) error {
-	if w.Client.Network().Genesis.Drill {
-		return stop{errors.New("this is a drill's genesis, and a warden's signature would move real money")}
-	}
 	return Together(ctx, w.every(w.Pause, "the warden's work", w.step), w.every(w.Pause, "reviewing the wallets' exits", w.review))
 }
 
