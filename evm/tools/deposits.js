@@ -110,6 +110,19 @@ export default function addTests() {
     await assert.rejects(depositToPort(through(cancelling), { port, token, amount: 100n }), /cancelled/);
   });
 
+  test("a wait that the caller ends names its transaction", async (t) => {
+    const { port, token, erc20, call, anvil, through } = await newPort(t);
+    await call(erc20, "approve", port, 100n);
+    await anvil("evm_setAutomine", false);
+    const waiting = new AbortController();
+    const ending = (q, send) => {
+      if (q.method === "eth_getTransactionByHash") waiting.abort();
+      return send();
+    };
+    const deposit = { port, token, amount: 100n, signal: waiting.signal };
+    await assert.rejects(depositToPort(through(ending), deposit), /0x[0-9a-f]{64} may still land/);
+  });
+
   test("a deposit is followed though requests fail", async (t) => {
     const { port, token, erc20, call, read, through } = await newPort(t);
     await call(erc20, "approve", port, 100n);

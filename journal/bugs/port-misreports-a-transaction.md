@@ -6,7 +6,7 @@
 
 **Cause.** viem returns the receipt of whatever took the nonce. `claim` read the contract again after its transaction. USDT changes an allowance only from or to zero.
 
-**Fix.** Both go by their own receipt's log. `depositToPort` also waits past viem's three minutes and past failed requests, since an error would invite a second deposit, and first sets a leftover allowance to zero.
+**Fix.** Both go by their own receipt's log. `depositToPort` also waits past viem's three minutes and past failed requests, since an error would invite a second deposit. Only the caller's `signal` ends that wait. It first sets a leftover allowance to zero.
 
 **Cost.** A leftover allowance costs one more prompt. The amount that `claim` prints is the payee's, without the tip.
 

@@ -42,6 +42,8 @@ export interface PortDeposit {
   amount: bigint;
   /** An account on the port, with or without `0x`. The default is the wallet's, which a contract wallet does not have. */
   to?: string;
+  /** Ends the wait for a transaction, which may still land. */
+  signal?: AbortSignal;
 }
 
 const pause = (ethereum: Client) => new Promise((wake) => setTimeout(wake, ethereum.pollingInterval));
@@ -63,14 +65,17 @@ async function checkPayee(ethereum: Wallet, account: Hex): Promise<void> {
 }
 
 /** Waits however long that takes: giving up on a transaction that can still land would invite a second one. */
-async function mined(ethereum: Client, hash: Hex): Promise<TransactionReceipt> {
+async function mined(ethereum: Client, hash: Hex, signal?: AbortSignal): Promise<TransactionReceipt> {
   for (; ; await pause(ethereum)) {
     let isOther = false;
     const receipt = await waitForTransactionReceipt(ethereum, {
       hash,
       timeout: 0,
+      signal,
       onReplaced: ({ reason }) => (isOther = reason !== "repriced"),
     }).catch(() => undefined);
+    if (!receipt && signal?.aborted)
+      throw new Error(`The transaction ${hash} may still land.`, { cause: signal.reason });
     if (!receipt) continue;
     if (isOther) throw new Error(`The wallet has cancelled or replaced the transaction ${hash}.`);
     if (receipt.status !== "success") throw new Error(`The transaction ${receipt.transactionHash} has reverted.`);
@@ -80,8 +85,8 @@ async function mined(ethereum: Client, hash: Hex): Promise<TransactionReceipt> {
 
 /** Approves just the amount, and deposits it. The port credits it once Ethereum's block is final. */
 export async function depositToPort(ethereum: Wallet, deposit: PortDeposit): Promise<Hex> {
-  checkFields("A deposit", deposit, "port", "token", "amount", "to");
-  const { port, token, amount, to = accountOf(ethereum.account.address) } = deposit;
+  checkFields("A deposit", deposit, "port", "token", "amount", "to", "signal");
+  const { port, token, amount, signal, to = accountOf(ethereum.account.address) } = deposit;
   if (!/^(0x)?[0-9a-f]{64}$/i.test(to)) throw new Error("An account has 64 hex digits. For an address, use accountOf.");
   const [unit, , canEnter] = await readContract(ethereum, {
     address: port,
@@ -96,7 +101,11 @@ export async function depositToPort(ethereum: Wallet, deposit: PortDeposit): Pro
   const from = { account: ethereum.account, chain: ethereum.chain };
   const [raw, erc20] = [amount * unit, { address: token, abi: erc20Abi }];
   const approve = async (value: bigint) =>
-    mined(ethereum, await writeContract(ethereum, { ...from, ...erc20, functionName: "approve", args: [port, value] }));
+    mined(
+      ethereum,
+      await writeContract(ethereum, { ...from, ...erc20, functionName: "approve", args: [port, value] }),
+      signal,
+    );
   const allowed = await readContract(ethereum, {
     ...erc20,
     functionName: "allowance",
@@ -108,7 +117,7 @@ export async function depositToPort(ethereum: Wallet, deposit: PortDeposit): Pro
     await checkPayee(ethereum, account); // a contract wallet may be deployed by its first transaction
   }
   const call = { address: port, abi: portAbi, functionName: "deposit", args: [token, account, raw] } as const;
-  const { logs, transactionHash } = await mined(ethereum, await writeContract(ethereum, { ...from, ...call }));
+  const { logs, transactionHash } = await mined(ethereum, await writeContract(ethereum, { ...from, ...call }), signal);
   // A contract wallet's transaction can succeed though its call has failed.
   const isMade = parseEventLogs({ abi: portAbi, eventName: "Entered", logs }).some(
     ({ address, args: { entry } }) =>
