@@ -1,7 +1,6 @@
 package app
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"strings"
@@ -57,7 +56,7 @@ func (a *Appointment) Code(c *codec.Coder) {
 
 // DecodeAppointment reads the value of an AppointmentKey.
 func DecodeAppointment(stored []byte) (a Appointment) {
-	if err := codec.Decode(bytes.Clone(stored), &a); err != nil {
+	if err := codec.Decode(stored, &a); err != nil {
 		panic("app: a scheduled call is damaged: " + err.Error())
 	}
 	return a

@@ -1,7 +1,6 @@
 package app
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -148,6 +147,6 @@ func codeString(c *codec.Coder, v reflect.Value) {
 func codeBytes(c *codec.Coder, v reflect.Value) {
 	x := v.Bytes()
 	if c.Bytes(&x, MaxValueBytes); c.Decoding() {
-		v.SetBytes(bytes.Clone(x)) // the input is the state itself
+		v.SetBytes(x)
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -80,7 +79,7 @@ func (c *connection) serve(missed int, greeted func()) error {
 	for first := true; err == nil; first = false {
 		var reply frame.Reply
 		err = socket.Receive(frame.MaxReplyBytes, nil,
-			func(message []byte) error { return codec.Decode(bytes.Clone(message), &reply) })
+			func(message []byte) error { return codec.Decode(message, &reply) })
 		l.whole.Store(socket.Received())
 		if err == nil && reply.End != nil {
 			err = fromFrame(reply.End)

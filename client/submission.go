@@ -37,7 +37,7 @@ func ParseSubmission(n *Network, data []byte) (*Submission, error) {
 		return nil, err
 	}
 	s := &Submission{network: n, encoded: data}
-	if err := codec.Decode(data, &s.body); err != nil {
+	if err := codec.Borrow(data, &s.body); err != nil {
 		return nil, badSubmission(err)
 	}
 	if err := s.body.Check(n); err != nil {
@@ -73,7 +73,7 @@ func (s *Submission) encode() error {
 	}
 	// Decoding again makes the body alias the encoding, so that the caller may reuse the Draft's buffers.
 	s.body = wire.Submission{}
-	return codec.Decode(s.encoded, &s.body)
+	return codec.Borrow(s.encoded, &s.body)
 }
 
 // AddSignature takes a signature of the Challenge that was made elsewhere. One of the bare ID serves too, and states no order.

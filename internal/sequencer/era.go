@@ -148,7 +148,26 @@ func (a *arrival) makeJournal(stored *store, renouncedFor wire.EraRank) error {
 	if err := errors.Join(appendSynced(log, first), log.Close()); err != nil {
 		return err
 	}
+	read, err := blocksIn(cfg, nextJournalDir)
+	if err == nil {
+		err = kept.Check(first, read)
+	}
+	if err != nil {
+		return fmt.Errorf("checking the new era's journal: %w; the old one is kept, so check the machine and start again", err)
+	}
 	return durable.Rename(cfg.FS, dir, cfg.FS.PathJoin(cfg.Dir, journalName(n.EraRank())))
+}
+
+func blocksIn(cfg node.Config, name string) (blocks []wire.Block, _ error) {
+	j, err := readJournal(cfg, name, nil, func(r *consensus.Record) {
+		if r != nil {
+			blocks = append(blocks, r.Blocks...)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return blocks, j.log.Close()
 }
 
 // awaitedSeat reports whether the era gives the node its seat, and the disk was in place when the era was planned. A backup that is

@@ -74,8 +74,8 @@ func readJournal(cfg node.Config, name string, m *metrics, restore func(*consens
 			}
 			return true
 		}
-		record := new(consensus.Record) // its blocks outlast the visit, and their withdrawals alias the bytes
-		if unreadable = codec.Decode(bytes.Clone(e.Data), record); unreadable == nil {
+		record := new(consensus.Record)
+		if unreadable = codec.Decode(e.Data, record); unreadable == nil {
 			j.wrote(e.At, record.View)
 			restore(record)
 		}

@@ -47,6 +47,7 @@ func (s *sequencer) takeOmitted(from wire.NodeID, cert *wire.Certificate) {
 		return
 	}
 	*checking++
+	cert.MACs = nil // of no use here, and of any size
 	var valid bool
 	s.cfg.Compute(time.Duration(batch.Len())*signatureCost, func() { valid = batch.AllValid() }, func() {
 		if *checking--; valid {

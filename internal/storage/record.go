@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/loan"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -98,7 +99,10 @@ func checksum(root sig.Hash, data []byte) uint32 {
 // spareRecords holds the memory of records that are on disk. They are half of all that a node would allocate.
 var spareRecords = sync.Pool{New: func() any { return new([]byte) }}
 
-func recycle(record []byte) { spareRecords.Put(&record) }
+func recycle(record []byte) {
+	loan.End(record)
+	spareRecords.Put(&record)
+}
 
 // encodeRecord fills in the label's extents.
 func encodeRecord(l *label, sections []wire.SectionRef, pieces []piece) []byte {
@@ -139,11 +143,12 @@ func decodeLabel(record []byte) (l label, err error) {
 	return l, err
 }
 
+// decodePiece returns shards that point into data.
 func decodePiece(root sig.Hash, data []byte) (p piece, err error) {
 	end := len(data) - checksumBytes
 	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != checksum(root, data[:end]) {
 		return nil, disklog.ErrCorrupt
 	}
-	err = codec.Decode(data[:end], &p)
+	err = codec.Borrow(data[:end], &p)
 	return p, err
 }

@@ -2,8 +2,11 @@
 //
 // A type describes itself once, in a Code method that serves for both directions. Integers are minimal
 // unsigned varints; byte strings and lists carry their length first. Each value has exactly one encoding, and
-// Decode refuses any other, so equal bytes and equal values are the same thing. Decoded byte strings alias the
-// input, and no length field causes an allocation that the input does not back.
+// Decode refuses any other, so equal bytes and equal values are the same thing. No length field causes an allocation
+// that the input does not back.
+//
+// A decoded value owns its bytes. It does not change with the input, and no part of it keeps the input alive. Only Borrow, BorrowPrefix
+// and Coder.Borrow make exceptions.
 package codec
 
 import (
@@ -30,7 +33,10 @@ type Coder struct {
 	err      error
 	sink     hash.Hash // if set, it takes the buffer from time to time, and long byte strings without a copy
 	names    *names
-	room     int // bytes of memory that decoded lists may still take
+	room     int  // bytes of memory that decoded lists may still take
+	borrows  bool // byte strings point into the input
+	weighing bool
+	weight   weight
 }
 
 // names holds short strings that were decoded lately. Most are the few names of calls, events and refusals.
@@ -51,9 +57,17 @@ func (n *names) of(text []byte) string {
 
 var coders = sync.Pool{New: func() any { return &Coder{names: new(names)} }}
 
-func run(buf []byte, decoding bool, room int, v Value) (_ []byte, used int, _ error) {
+type mode uint8
+
+const (
+	encoding mode = iota
+	owning
+	borrowing
+)
+
+func run(buf []byte, m mode, room int, v Value) (_ []byte, used int, _ error) {
 	c := coders.Get().(*Coder)
-	c.buf, c.decoding, c.room = buf, decoding, room
+	c.buf, c.decoding, c.borrows, c.room = buf, m != encoding, m == borrowing, room
 	v.Code(c)
 	buf, used, err := c.buf, room-c.room, c.err
 	c.buf, c.err = nil, nil
@@ -63,7 +77,7 @@ func run(buf []byte, decoding bool, room int, v Value) (_ []byte, used int, _ er
 
 // Append adds v's encoding to buf.
 func Append(buf []byte, v Value) []byte {
-	buf, _, _ = run(buf, false, 0, v) // only decoding fails
+	buf, _, _ = run(buf, encoding, 0, v) // only decoding fails
 	return buf
 }
 
@@ -88,13 +102,13 @@ func Encode(v Value) []byte { return Append(nil, v) }
 
 // DecodePrefix fills the zero value v from the start of data, and returns the rest.
 func DecodePrefix(data []byte, v Value) ([]byte, error) {
-	rest, _, err := run(data, true, math.MaxInt, v)
+	rest, _, err := run(data, owning, math.MaxInt, v)
 	return rest, err
 }
 
 // DecodePrefixWithin is DecodePrefix with the bound of DecodeWithin.
 func DecodePrefixWithin(data []byte, v Value, room int) (rest []byte, used int, err error) {
-	return run(data, true, room, v)
+	return run(data, owning, room, v)
 }
 
 // Decode fills the zero value v from all of data.
@@ -106,12 +120,30 @@ func Decode(data []byte, v Value) error {
 // DecodeWithin is Decode, but refuses a value whose lists and optional parts take more than room bytes of memory. A list
 // is refused by its length, before its items are read. It returns how much they take.
 func DecodeWithin(data []byte, v Value, room int) (used int, err error) {
-	rest, used, err := run(data, true, room, v)
-	if len(rest) > 0 {
-		err = fmt.Errorf("%w: %d bytes after the end", ErrMalformed, len(rest))
-	}
-	return used, err
+	rest, used, err := run(data, owning, room, v)
+	return used, ended(rest, err)
 }
+
+func ended(rest []byte, err error) error {
+	if len(rest) > 0 {
+		return fmt.Errorf("%w: %d bytes after the end", ErrMalformed, len(rest))
+	}
+	return err
+}
+
+// Borrow is Decode without copies: v's byte strings point into data. So v must not outlive data's content, and whoever keeps a part of
+// v keeps all of data.
+func Borrow(data []byte, v Value) error { return ended(BorrowPrefix(data, v)) }
+
+// BorrowPrefix is DecodePrefix without copies, like Borrow.
+func BorrowPrefix(data []byte, v Value) ([]byte, error) {
+	rest, _, err := run(data, borrowing, math.MaxInt, v)
+	return rest, err
+}
+
+// Borrow has all further byte strings point into the input, however the value is decoded. It is for a type that carries bulk, lies in no
+// other, and is always given its input for good.
+func (c *Coder) Borrow() { c.borrows = true }
 
 // Func makes a Value of a function, for an ad hoc tuple of fields.
 type Func func(c *Coder)
@@ -240,18 +272,25 @@ func (c *Coder) Bytes(b *[]byte, limit int) {
 		c.sink.Write(c.buf)
 		c.sink.Write(*b)
 		c.buf = c.buf[:0]
+	case c.weighing:
+		c.weight.strings += n
 	case !c.decoding:
 		c.buf = append(c.buf, *b...)
-	case n > 0:
+	case n > 0 && c.borrows:
 		*b = c.take(n)
+	case n > 0:
+		*b = slices.Clip(slices.Clone(c.take(n)))
 	}
 }
 
 // String codes a string of at most limit bytes.
 func (c *Coder) String(s *string, limit int) {
-	if n := c.length(len(*s), limit); c.decoding {
+	switch n := c.length(len(*s), limit); {
+	case c.decoding:
 		*s = c.names.of(c.take(n))
-	} else {
+	case c.weighing:
+		c.weight.strings += n
+	default:
 		c.buf = append(c.buf, *s...)
 	}
 }
@@ -259,8 +298,13 @@ func (c *Coder) String(s *string, limit int) {
 // Each codes a list of at most limit items, each of which must take at least one byte. It decodes into the list's
 // spare capacity, if the list is empty and has any.
 func Each[T any](c *Coder, list *[]T, limit int, code func(*Coder, *T)) {
-	n := c.length(len(*list), limit)
+	Items(c, list, c.length(len(*list), limit), code)
+}
+
+// Items is Each for a list whose length n has been coded in some other way.
+func Items[T any](c *Coder, list *[]T, n int, code func(*Coder, *T)) {
 	if !c.decoding {
+		c.weight.lists += n * int(unsafe.Sizeof(*new(T)))
 		for i := range *list {
 			code(c, &(*list)[i])
 		}
@@ -310,6 +354,8 @@ func Optional[T any, P Pointer[T]](c *Coder, v **T) {
 			return
 		}
 		*v = new(T)
+	} else {
+		c.weight.lists += int(unsafe.Sizeof(**v))
 	}
 	P(*v).Code(c)
 }

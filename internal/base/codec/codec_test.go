@@ -1,7 +1,9 @@
 package codec_test
 
 import (
+	"reflect"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -60,4 +62,46 @@ func TestWhatDecodesHasOneEncoding(t *testing.T) {
 			require.Equal(t, data, codec.Encode(decoded))
 		}
 	})
+}
+
+type parcel struct {
+	Label  string
+	Pieces [][]byte
+	Extra  *parcel
+	lent   bool
+}
+
+func (p *parcel) Code(c *codec.Coder) {
+	if p.lent {
+		c.Borrow()
+	}
+	c.String(&p.Label, 100)
+	codec.Each(c, &p.Pieces, 100, func(c *codec.Coder, piece *[]byte) { c.Bytes(piece, 1000) })
+	codec.Optional(c, &p.Extra)
+}
+
+func TestADecodedValueOwnsItsBytesUnlessItBorrows(t *testing.T) {
+	sent := &parcel{Pieces: [][]byte{[]byte("first"), []byte("second")}}
+	changes := func(into *parcel, decode func([]byte, codec.Value) error) bool {
+		data := codec.Encode(sent)
+		require.NoError(t, decode(data, into))
+		clear(data)
+		return !reflect.DeepEqual(sent.Pieces, into.Pieces)
+	}
+	for range 2 { // neither way rubs off on the next value
+		require.True(t, changes(new(parcel), codec.Borrow))
+		require.False(t, changes(new(parcel), codec.Decode))
+		require.True(t, changes(&parcel{lent: true}, codec.Decode))
+		require.False(t, changes(new(parcel), codec.Decode))
+	}
+	require.ErrorIs(t, codec.Borrow(append(codec.Encode(sent), 0), new(parcel)), codec.ErrMalformed)
+}
+
+func TestAValueWeighsAllThatItHoldsOnTo(t *testing.T) {
+	p := &parcel{Label: "label", Pieces: [][]byte{make([]byte, 1000), nil}, Extra: &parcel{Label: "x"}}
+	lists := int(2*unsafe.Sizeof(p.Pieces[0]) + unsafe.Sizeof(*p))
+	require.Equal(t, lists+1000+len("labelx"), codec.Weigh(p))
+	p.lent = true
+	require.Equal(t, lists+len(codec.Encode(p)), codec.Weigh(p))
+	require.Zero(t, codec.Weigh(new(parcel)))
 }

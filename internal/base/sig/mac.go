@@ -15,6 +15,9 @@ type MAC [macBytes]byte
 
 const macBytes = 16
 
+// maxReceivers is as many as one byte can number.
+const maxReceivers = 256
+
 // MACs is one digest's MAC for each receiver of a list that both sides know.
 type MACs []byte
 
@@ -26,9 +29,12 @@ func (m MACs) For(receiver int) (mac MAC) {
 	return mac
 }
 
-// Trim copies the MACs of the first so many receivers.
+// Trim returns the MACs of the first so many receivers, in memory that holds no others.
 func (m MACs) Trim(receivers int) MACs {
-	return append(MACs(nil), m[:min(len(m), receivers*macBytes)]...)
+	if len(m) <= receivers*macBytes {
+		return m
+	}
+	return append(MACs(nil), m[:receivers*macBytes]...)
 }
 
 // Pairs makes and checks the MACs between one key and the registry's other keys. It is not safe for concurrent use.
@@ -90,4 +96,4 @@ func (p *Pairs) Verify(peer PublicKey, digest *Hash, mac MAC) bool {
 func (m *MAC) Code(c *codec.Coder) { c.Fixed(m[:]) }
 
 // Code implements codec.Value.
-func (m *MACs) Code(c *codec.Coder) { c.Bytes((*[]byte)(m), 1<<20) }
+func (m *MACs) Code(c *codec.Coder) { c.Bytes((*[]byte)(m), maxReceivers*macBytes) }

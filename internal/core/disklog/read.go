@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"harborline.example/harborline/internal/base/loan"
 )
 
 // Reader reads a log. The one that a Log embeds fails with ErrArchived where a segment has left the disk.
@@ -207,7 +209,8 @@ func (l Reader) scan(at Position, limit, step int64, visit func(Entry, header) b
 		if e.Damage != nil {
 			e.Damage = cmp.Or(w.refusal(at, e.Next), l.corrupt(at))
 		}
-		if !visit(e, h) || h.length == endMark {
+		more := visit(e, h)
+		if loan.End(e.Data); !more || h.length == endMark {
 			break
 		}
 		at = e.Next

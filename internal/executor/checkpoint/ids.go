@@ -72,7 +72,7 @@ func (r *reader) unpackIDs(list, part []byte, s *segment) ([]byte, error) {
 	for len(part) > 0 {
 		var chunk resolve.IDChunk
 		var err error
-		if part, err = codec.DecodePrefix(part, &chunk); err == nil {
+		if part, err = codec.BorrowPrefix(part, &chunk); err == nil {
 			chunk.Records, err = unpack(chunk.Records, named)
 		}
 		if err != nil {

@@ -184,7 +184,7 @@ func (im *Image) add(k kind, data []byte) (err error) {
 	case kindIDs:
 		for len(data) > 0 && err == nil {
 			var chunk resolve.IDChunk
-			if data, err = codec.DecodePrefix(data, &chunk); chunk.Second >= im.Head.ForgetIDs {
+			if data, err = codec.BorrowPrefix(data, &chunk); chunk.Second >= im.Head.ForgetIDs {
 				im.IDs = append(im.IDs, chunk)
 			}
 		}

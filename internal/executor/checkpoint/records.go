@@ -53,7 +53,7 @@ func (r *reader) namedIDs(s *segment) (ids []shortID, err error) {
 	for _, record := range records {
 		for _, page := range record.Pages {
 			var outcomes wire.Outcomes
-			if err := codec.Decode(page.Outcomes, &outcomes); err != nil {
+			if err := codec.Borrow(page.Outcomes, &outcomes); err != nil {
 				return nil, err
 			}
 			for i := range outcomes {

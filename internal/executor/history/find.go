@@ -181,7 +181,7 @@ func (s *search) examine(p *piece, all *wire.Outcomes) error {
 		return nil
 	} else if all != nil {
 		outcomes = (*all)[p.first:][:p.page.Count]
-	} else if err := codec.Decode(p.page.Outcomes, &outcomes); err != nil {
+	} else if err := codec.Borrow(p.page.Outcomes, &outcomes); err != nil {
 		return err
 	}
 	before := len(s.missing)

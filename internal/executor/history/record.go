@@ -67,9 +67,10 @@ type Page struct {
 
 func (p *Page) bytes() int { return len(p.Outcomes) + len(p.Calls) }
 
+// decode returns lists that point into the page.
 func (p *Page) decode() (outcomes wire.Outcomes, calls wire.Calls, err error) {
-	if err = codec.Decode(p.Outcomes, &outcomes); err == nil && p.Calls != nil {
-		err = codec.Decode(p.Calls, &calls)
+	if err = codec.Borrow(p.Outcomes, &outcomes); err == nil && p.Calls != nil {
+		err = codec.Borrow(p.Calls, &calls)
 	}
 	return outcomes, calls, err
 }
@@ -202,7 +203,7 @@ func pageOf(root wire.SlotRoot, time wire.Time, first uint32, list wire.Outcomes
 	return f
 }
 
-// DecodeRecord reads a record from the start of data, which it keeps, and returns the rest.
+// DecodeRecord reads a record from the start of data, and returns the rest.
 func DecodeRecord(data []byte) (*Record, []byte, error) {
 	r := new(Record)
 	rest, err := codec.DecodePrefix(data, r)

@@ -64,13 +64,12 @@ func newReads(b *base, family metric.Family) reads {
 }
 
 func (s *reads) ask(gateway uint8, asked []wire.Read) {
-	now, catchingUp, made := s.Now(), s.replica.CatchingUp(), make([]read, len(asked))
+	now, catchingUp := s.Now(), s.replica.CatchingUp()
 	var refused []answer
 	for i := range asked {
-		r, key := &made[i], readKey{gateway, asked[i].Request}
-		*r = read{Read: asked[i], gateway: gateway, since: now}
+		r := &read{Read: asked[i], gateway: gateway, since: now} // by itself, so that one which waits keeps no others
 		switch {
-		case s.open[key] != nil: // the gateway has asked again
+		case s.open[readKey{gateway, r.Request}] != nil: // the gateway has asked again
 		case s.byGateway[gateway] >= wire.MaxOpenReads || (catchingUp && (r.Provisional || r.Slot > s.replica.Ran())):
 			refused = append(refused, r.refusal(wire.ReadBusy))
 		default:

@@ -176,17 +176,17 @@ func (s *tickets) ask(gateway uint8, m *wire.AskTickets) {
 			}
 			s.tell(t, gateway)
 		case s.byGateway[gateway] < 2*wire.MaxOpenTickets:
-			s.open(gateway, &m.Wanted[i])
+			s.open(gateway, m.Wanted[i])
 		}
 	}
 }
 
-func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
+// open takes a copy, since a pointer would keep the whole message.
+func (s *tickets) open(gateway uint8, w wire.TicketRequest) {
 	t := &ticket{id: w.ID, since: s.Now(), sender: ticketSender{readKey{gateway, w.Caller}, w.Signer}, gateways: []uint8{gateway}}
 	s.byID[t.id] = t
 	s.byGateway[gateway]++
-	expiry := w.Expiry
-	s.replica.WhenFree(func() { s.passIfCopy(t, expiry) })
+	s.replica.WhenFree(func() { s.passIfCopy(t, w.Expiry) })
 	if t.state == ticketEnded {
 		return
 	}
@@ -210,7 +210,7 @@ func (s *tickets) open(gateway uint8, w *wire.TicketRequest) {
 			s.enter(t)
 		}
 	}
-	s.reads.rehearse(gateway, w, r)
+	s.reads.rehearse(gateway, &w, r)
 }
 
 // passIfCopy grants and ends the ticket of a bundle that has had its outcome. A copy comes to no key, and anyone can send one.

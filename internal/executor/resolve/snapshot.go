@@ -1,7 +1,6 @@
 package resolve
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -57,7 +56,7 @@ func (c *Chain) itemsInOrder() []*item {
 func Restore(cfg Config, slot wire.Slot, encoded []byte, ids []IDChunk) (*Chain, error) {
 	var s snapshot
 	remembered, err := idset.Restore(ids)
-	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), err); err != nil {
+	if err := errors.Join(codec.Decode(encoded, &s), err); err != nil {
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
 	return s.restore(cfg, slot, remembered)

@@ -138,7 +138,7 @@ func (t *Table) Allowed(s *batching.Submission) bool {
 	f.judgedBy = changes
 	legs := make([]wire.Leg, len(f.Legs))
 	for i := range legs {
-		_ = codec.Decode(f.Legs[i].Bytes, &legs[i]) // it has been decoded before
+		_ = codec.Borrow(f.Legs[i].Bytes, &legs[i]) // it has been decoded before
 	}
 	p := passesOf(n, &f.RawSubmission, legs, t.timeAt(f.arrived))
 	if p == nil {

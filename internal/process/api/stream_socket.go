@@ -125,8 +125,7 @@ func (c *socketCarrier) charge(bytes int) error {
 	return nil
 }
 
-// adopt copies what the core keeps out of a frame. Otherwise one small submission could hold a whole frame's memory,
-// which no limit would count.
+// adopt turns a frame into what the core takes.
 func (c *socketCarrier) adopt(f *frame.Request) *request {
 	req := &request{
 		ping: f.Ping, cancels: f.Cancels, watches: f.Watches, credits: f.Credits, wantsRegistry: f.WantsRegistry,
@@ -138,7 +137,7 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 	}
 	for i, s := range f.Submits {
 		req.submits[i] = gateway.Submission{
-			Tag: s.Tag, Bytes: bytes.Clone(s.Submission), Provisional: s.Provisional, Resent: s.Resent, Verifies: f.Verifies,
+			Tag: s.Tag, Bytes: s.Submission, Provisional: s.Provisional, Resent: s.Resent, Verifies: f.Verifies,
 		}
 		if f.InLines {
 			lines[i].Follows, req.submits[i].Line = s.Follows, &lines[i]
@@ -150,7 +149,6 @@ func (c *socketCarrier) adopt(f *frame.Request) *request {
 			Verifies: f.Verifies,
 		}
 		for k, q := range r.Questions {
-			q.Args = bytes.Clone(q.Args)
 			read.Questions[k] = gateway.Question{Chain: q.Chain, Question: q.Question}
 		}
 		req.reads[i] = taggedRead{tag: r.Tag, ReadRequest: read}

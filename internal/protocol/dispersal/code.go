@@ -22,6 +22,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"harborline.example/harborline/internal/base/loan"
 	"harborline.example/harborline/internal/base/merkle"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -105,6 +106,7 @@ type coder struct {
 
 func (c *coder) release() {
 	clear(c.shards)
+	loan.End(c.spare)
 	coders.Put(c)
 }
 

@@ -92,7 +92,7 @@ func eachRecord[T any, P record[T]](f Frame, plain []byte, visit func(P) bool) e
 	var last wire.Place
 	for first := true; len(plain) > 0; first = false {
 		r := P(new(T))
-		rest, err := codec.DecodePrefix(plain, r)
+		rest, err := codec.BorrowPrefix(plain, r)
 		if err != nil {
 			return fmt.Errorf("%w: a record of stream %d: %w", ErrUnsound, f.Chain, err)
 		}

@@ -17,13 +17,13 @@ func (l *Leg) AsOneCall() (method string, args []byte) {
 	return SeveralCalls, codec.Encode(&calls)
 }
 
-// CallsOf undoes AsOneCall. It returns nil for arguments that did not come from there.
+// CallsOf undoes AsOneCall, and points into args. It returns nil for arguments that did not come from there.
 func CallsOf(method string, args []byte) []LegCall {
 	if method != SeveralCalls {
 		return []LegCall{{method, args}}
 	}
 	var calls legCalls
-	if codec.Decode(args, &calls) != nil {
+	if codec.Borrow(args, &calls) != nil {
 		return nil
 	}
 	return calls

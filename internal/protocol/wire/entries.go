@@ -12,7 +12,7 @@ func (s *Submission) AppendEntry(section []byte, leg int) []byte {
 	return codec.Append(codec.Append(section, &s.Header), &s.Legs[leg])
 }
 
-// Entries splits a section. Nothing counts from the first entry on that does not decode. Which of the others count in
+// Entries splits a section, into which they point. Nothing counts from the first entry on that does not decode. Which of the others count in
 // a slot is for ReadUnder to say.
 func Entries(section []byte) []Entry {
 	s := splitters.Get().(*splitter)
@@ -77,11 +77,11 @@ var splitters = sync.Pool{New: func() any { return new(splitter) }}
 func (s *splitter) add(section []byte) []byte {
 	if section[0] > newestHeader {
 		s.unreadable = extensibleRules
-		rest, _ := codec.DecodePrefix(section, laterEntry{})
+		rest, _ := codec.BorrowPrefix(section, laterEntry{})
 		return rest
 	}
 	s.next = Entry{Header: Header{Legs: s.legRoom[:0], Messages: s.messageRoom[:0]}}
-	rest, err := codec.DecodePrefix(section, &s.next)
+	rest, err := codec.BorrowPrefix(section, &s.next)
 	if err == nil {
 		s.unreadable = max(s.unreadable, unreadableUpTo(&s.next.Header, &s.next.Leg))
 		s.next.unreadable = s.unreadable

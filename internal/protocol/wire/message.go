@@ -53,7 +53,7 @@ func IsBulk(m Message) bool {
 	return false
 }
 
-// DecodeMessage reads a message, which aliases data.
+// DecodeMessage reads a message. It must be given data for good, since a Store, a Push and PassedShards point into that.
 func DecodeMessage(data []byte) (Message, error) {
 	m, _, err := WeighMessage(data)
 	return m, err

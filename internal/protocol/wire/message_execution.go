@@ -178,6 +178,7 @@ type SlotRoot struct {
 
 // Code implements codec.Value.
 func (p *Push) Code(c *codec.Coder) {
+	c.Borrow()
 	p.Root.Code(c)
 	codec.Uint(c, &p.Entries)
 	c.Bool(&p.Provisional)

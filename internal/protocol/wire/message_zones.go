@@ -57,6 +57,7 @@ func (d *Delivery) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (p *PassedShards) Code(c *codec.Coder) {
+	c.Borrow()
 	p.Root.Code(c)
 	codec.Each(c, &p.Shards, 2*MaxChains, func(c *codec.Coder, shard *[]byte) { c.Bytes(shard, MaxBatchBytes) })
 }

@@ -66,7 +66,7 @@ func CheckSize(data []byte) error {
 	limit := MaxSubmissionBytes
 	if len(data) > limit && len(data) <= limit+MaxLegs*(laneBytes+passBytes) {
 		var s Submission
-		_ = codec.Decode(data, &s) // whatever fails here is refused later, if not for its size
+		_ = codec.Borrow(data, &s) // whatever fails here is refused later, if not for its size
 		for i := range s.Legs {
 			if s.Legs[i].Lane != 0 {
 				limit += laneBytes
@@ -98,7 +98,7 @@ func (n *legCount) Code(c *codec.Coder) { codec.Uint(c, n) }
 // header has been read.
 func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 	s.Header, s.Legs = Header{Legs: s.Header.Legs[:0]}, s.Legs[:0]
-	rest, err := codec.DecodePrefix(data, &s.Header)
+	rest, err := codec.BorrowPrefix(data, &s.Header)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 	if err := s.Header.Check(n); err != nil {
 		return err
 	}
-	if rest, err = codec.DecodePrefix(rest, &s.count); err != nil {
+	if rest, err = codec.BorrowPrefix(rest, &s.count); err != nil {
 		return err
 	}
 	if err := s.Header.checkLegCount(int(s.count)); err != nil {
@@ -118,9 +118,9 @@ func (s *Splitter) Split(n *Network, data []byte, into *RawSubmission) error {
 		s.Legs = append(s.Legs, Leg{})
 		leg := &s.Legs[i]
 		if i == len(s.Header.Legs)-1 {
-			err = codec.Decode(rest, leg)
+			err = codec.Borrow(rest, leg)
 		} else {
-			after, err = codec.DecodePrefix(rest, leg)
+			after, err = codec.BorrowPrefix(rest, leg)
 		}
 		if err != nil {
 			return err

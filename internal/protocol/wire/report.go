@@ -122,23 +122,11 @@ func (v *Verdict) code(c *codec.Coder, maxDetail int) {
 			c.Fail("a verdict has too many chains or values")
 			return
 		}
-		v.Chains, v.Values = listOf[ChainID](counts%perValue), listOf[uint64](counts/perValue)
+		v.Chains, v.Values = nil, nil
 	}
-	for i := range v.Chains {
-		codec.Uint(c, &v.Chains[i])
-	}
+	codec.Items(c, &v.Chains, int(counts%perValue), codec.Uint)
 	v.Reason.code(c, maxDetail)
-	for i := range v.Values {
-		codec.Uint(c, &v.Values[i])
-	}
-}
-
-// listOf makes a list that is nil if it is empty, as decoded lists are.
-func listOf[T any](length uint8) []T {
-	if length == 0 {
-		return nil
-	}
-	return make([]T, length)
+	codec.Items(c, &v.Values, int(counts/perValue), codec.Uint)
 }
 
 // Code implements codec.Value.

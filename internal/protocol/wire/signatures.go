@@ -84,7 +84,7 @@ func (s *Signatures) AddRaw(raw *RawSubmission) {
 			continue
 		}
 		var e Entry
-		decodes := codec.Decode(raw.Header, &e.Header) == nil && codec.Decode(leg.Bytes, &e.Leg) == nil
+		decodes := codec.Borrow(raw.Header, &e.Header) == nil && codec.Borrow(leg.Bytes, &e.Leg) == nil
 		s.others = append(s.others, checkedSignature{after: s.ed25519.Len(), holds: decodes && e.Header.SignedBy(raw.ID, &e.Leg)})
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -123,6 +124,7 @@ func (e *Engine) Notarized() (highest wire.View) {
 type Carryover struct {
 	disk          joining // only for what it says of the disk
 	blocks        map[sig.Hash]*wire.Block
+	sound         map[sig.Hash]bool // the block's body was its header's when it came
 	finalizations []wire.Decision
 }
 
@@ -154,10 +156,29 @@ func (c *Carryover) AddSlot(f *wire.FinalBlock) {
 
 func (c *Carryover) addBlock(block *wire.Block) {
 	if c.blocks == nil {
-		c.blocks = map[sig.Hash]*wire.Block{}
+		c.blocks, c.sound = map[sig.Hash]*wire.Block{}, map[sig.Hash]bool{}
 	}
 	named := new(wire.Finality).Decision(&block.Header) // it holds if an era's record names the block
-	c.blocks[named.Ballot.Block], c.finalizations = block, append(c.finalizations, *named)
+	// A spoilt copy is carried only for want of a sound one, since it may yet be mended.
+	if hash := named.Ballot.Block; !c.sound[hash] {
+		c.blocks[hash], c.sound[hash] = block, block.Body.Digest() == block.Header.Body
+	}
+	c.finalizations = append(c.finalizations, *named)
+}
+
+// Check takes the blocks of a Record as they were read back from the new journal. The old one may go only if they are all there, and as
+// sound as they came.
+func (c *Carryover) Check(written *Record, read []wire.Block) error {
+	if len(read) != len(written.Blocks) {
+		return fmt.Errorf("it has %d of %d blocks", len(read), len(written.Blocks))
+	}
+	for i := range read {
+		b, hash := &read[i], written.Blocks[i].Header.Hash()
+		if b.Header.Hash() != hash || (c.sound[hash] && b.Body.Digest() != b.Header.Body) {
+			return fmt.Errorf("the block of slot %d has changed on its way", written.Blocks[i].Header.Slot)
+		}
+	}
+	return nil
 }
 
 // Record returns the first of the new journal. It has the blocks past a stored view that n proves to be final.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/protocol/ledger"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -24,9 +25,25 @@ func (e *Engine) onProposal(from wire.NodeID, p *wire.Proposal) {
 	if view <= e.Final().View || e.tooFar(from, view) {
 		return
 	}
-	if o := e.round(view).offerOf(from.Index); o.proposal == nil {
-		o.proposal, o.proposed, o.proposedAt = p, e.hold(&p.Block), e.cfg.Now()
+	o := e.round(view).offerOf(from.Index)
+	if bytes := codec.Weigh(p); o.proposal == nil && e.offeredBytes(from.Index, view)+bytes <= maxOfferedBytes {
+		o.proposal, o.proposed, o.proposedAt, o.bytes = p, e.hold(&p.Block), e.cfg.Now(), bytes
 	}
+}
+
+// maxOfferedBytes bounds the memory of one peer's proposals. It is twice what the fullest block takes with its signatures. A block that
+// is refused for it is fetched if the others decide on it.
+const maxOfferedBytes = 64 << 20
+
+// offeredBytes is what counts against a member's proposal for a view. Ended views do not count against open ones: they are forgotten
+// only once a later block is final, which may take just this proposal.
+func (e *Engine) offeredBytes(member uint8, view wire.View) (bytes int) {
+	for other, r := range e.rounds {
+		if o := r.offers[member]; o != nil && (other >= e.view || view < e.view) {
+			bytes += o.bytes
+		}
+	}
+	return bytes
 }
 
 func (e *Engine) runView(now time.Time) {

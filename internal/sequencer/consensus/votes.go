@@ -63,6 +63,7 @@ type offer struct {
 	proposal   *wire.Proposal
 	proposed   *candidate // its block
 	proposedAt time.Time
+	bytes      int // that a peer's proposal holds on to
 	check      checkState
 }
 

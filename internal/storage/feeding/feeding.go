@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/loan"
 	"harborline.example/harborline/internal/base/metric"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/core/node"
@@ -19,6 +21,11 @@ import (
 
 // A part waits only as long as two nodes' copies of a batch are apart. Past one of these limits, a sender's oldest is dropped.
 const maxWaiting, maxWaitingBytes = 64, 4 << 20
+
+// A larger part waits alone, up to maxPartBytes. That is twice what shards can have: as much as their batch.
+const maxPartBytes = 2 * wire.MaxBatchBytes
+
+const sliceBytes = 24
 
 // Feeder belongs to its node's events.
 type Feeder struct {
@@ -59,7 +66,7 @@ func (f *Feeder) Stored(from wire.NodeID, root sig.Hash, m *wire.Store) {
 	}
 	p := part{root: root, shards: make([][]byte, len(m.Shards)), store: m}
 	for i, shard := range m.Shards {
-		if p.bytes += len(shard.Data); !dispersal.IsBare(m.Header.Coding, m.Header.Sections[i%len(m.Header.Sections)], shard) {
+		if !dispersal.IsBare(m.Header.Coding, m.Header.Sections[i%len(m.Header.Sections)], shard) {
 			p.shards[i] = shard.Data
 		}
 	}
@@ -67,14 +74,10 @@ func (f *Feeder) Stored(from wire.NodeID, root sig.Hash, m *wire.Store) {
 		f.cfg.Send(&wire.PassedShards{Root: root, Shards: p.shards}, group.Nodes[m.Feed.Feeder])
 		return
 	}
-	for _, d := range m.Feed.Deliveries {
-		for _, shard := range d.Extra {
-			p.bytes += len(shard.Data)
-		}
-	}
+	p.bytes = codec.Weigh(m) + sliceBytes*len(p.shards)
 	f.keep(from, p)
 	f.origins[root] = from
-	f.feedIfComplete(root)
+	f.feedOrWait(from, root)
 }
 
 // Passed takes a helper's shards, which may come before this node's own.
@@ -82,13 +85,15 @@ func (f *Feeder) Passed(from wire.NodeID, m *wire.PassedShards) {
 	if from.Role != wire.RoleStorage {
 		return
 	}
-	const sliceBytes = 24
-	p := part{root: m.Root, shards: m.Shards}
-	for _, shard := range m.Shards {
-		p.bytes += sliceBytes + len(shard)
+	f.keep(from, part{root: m.Root, shards: m.Shards, bytes: codec.Weigh(m)})
+	f.feedOrWait(from, m.Root)
+}
+
+// feedOrWait follows a new part.
+func (f *Feeder) feedOrWait(from wire.NodeID, root sig.Hash) {
+	if f.feedIfComplete(root); f.waiting[from].bytes > maxPartBytes {
+		f.drop(from, root)
 	}
-	f.keep(from, p)
-	f.feedIfComplete(m.Root)
 }
 
 func (f *Feeder) keep(from wire.NodeID, p part) {
@@ -179,5 +184,6 @@ func (f *Feeder) deliver(m *wire.Store, d *wire.Delivery, held []holding) {
 	push := wire.NewPush(ref, int(d.Entries), section)
 	push.Gateway = m.Header.Lane.Gateway
 	f.cfg.Deliver(push, ref.Chain, d)
+	loan.End(f.scratch)
 	f.fed.Inc()
 }

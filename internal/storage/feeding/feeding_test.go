@@ -2,12 +2,15 @@ package feeding
 
 import (
 	"bytes"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/codec/codectest"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/dispersal"
@@ -108,4 +111,21 @@ func FuzzFeed(f *testing.F) {
 			require.Len(t, pushed, 1)
 		}
 	})
+}
+
+func TestLongFeedsThatWaitForGoodKeepNoMoreThanTheirGatewaysRoom(t *testing.T) {
+	for _, deliveries := range []int{50, wire.MaxChains / 2} {
+		r, memory := newRig(), new(codectest.Memory)
+		filler := wire.Delivery{Prompt: make([]uint8, wire.MaxMembers), Extra: make([]wire.IndexedShard, 100)}
+		r.stores[0].Feed.Deliveries = slices.Repeat([]wire.Delivery{filler}, deliveries)
+		for i := range min(maxWaiting, wire.MaxChains/deliveries) {
+			frame := wire.AppendMessage(nil, &r.stores[0])
+			m, err := wire.DecodeMessage(frame)
+			require.NoError(t, err)
+			memory.Watch(frame, m)
+			r.Stored(gateway, sig.Hash{byte(i)}, m.(*wire.Store))
+		}
+		require.LessOrEqual(t, memory.Kept(), maxWaitingBytes)
+		runtime.KeepAlive(r)
+	}
 }

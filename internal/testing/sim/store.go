@@ -6,6 +6,7 @@ import (
 	"github.com/google/btree"
 
 	"harborline.example/harborline/internal/base/kv"
+	"harborline.example/harborline/internal/base/loan"
 )
 
 type pair struct{ key, value string }
@@ -34,7 +35,10 @@ func (s *store) Get(key []byte) ([]byte, error) {
 
 func (s *store) Scan(low, high []byte, visit func(key, value []byte) bool) error {
 	s.current().AscendGreaterOrEqual(pair{key: string(low)}, func(p pair) bool {
-		return (high == nil || p.key < string(high)) && visit([]byte(p.key), []byte(p.value))
+		key, value := []byte(p.key), []byte(p.value)
+		defer loan.End(key)
+		defer loan.End(value)
+		return (high == nil || p.key < string(high)) && visit(key, value)
 	})
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/loan"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -67,8 +68,10 @@ type link struct {
 	lazy, bulk bool
 }
 
-// NewWorld returns a world without nodes, with the links and disks of a healthy data centre.
+// NewWorld returns a world without nodes, with the links and disks of a healthy data centre. From then on, each buffer that is lent
+// is spoilt when it is taken back.
 func NewWorld(seed uint64, network *wire.Network) *World {
+	loan.Spoil()
 	return &World{
 		Network: network, Rand: rand.New(rand.NewPCG(seed, 0)),
 		Conditions: Conditions{Delay: 200 * time.Microsecond, Jitter: 300 * time.Microsecond},
@@ -215,6 +218,6 @@ func (q eventQueue) Less(i, j int) bool {
 
 func (q *eventQueue) Pop() any {
 	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
+	(*q)[len(*q)-1], *q = event{}, (*q)[:len(*q)-1] // so that its message can go
 	return last
 }

@@ -1,7 +1,6 @@
 package frozen
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -42,7 +41,7 @@ func (c *Chain) Snapshot() []byte {
 func Restore(cfg resolve.Config, slot wire.Slot, encoded []byte, ids []resolve.IDChunk) (*Chain, error) {
 	var s snapshot
 	remembered, err := idset.Restore(ids)
-	if err := errors.Join(codec.Decode(bytes.Clone(encoded), &s), err); err != nil {
+	if err := errors.Join(codec.Decode(encoded, &s), err); err != nil {
 		return nil, fmt.Errorf("snapshot of unresolved work: %w", err)
 	}
 	c := New(cfg)

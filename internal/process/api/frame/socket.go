@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/loan"
 	"harborline.example/harborline/internal/base/socket"
 )
 
@@ -104,7 +105,10 @@ func (s *Socket) ReceiveFrame(limit int, grow func(bytes int) error, use func(me
 		return false, s.control(header, &r)
 	}
 	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	defer func() {
+		loan.End(*buffer)
+		buffers.Put(buffer)
+	}()
 	for *buffer = (*buffer)[:0]; err == nil; {
 		size := len(*buffer)
 		step := min(max(size, firstStep), largestStep, limit+1-size)
