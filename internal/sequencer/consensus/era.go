@@ -104,6 +104,13 @@ func (e *Engine) Body(block sig.Hash) *wire.Body {
 	return nil
 }
 
+// Supply takes a block that the node has got by other means than its peers. It counts only if a decision names it or a descendant.
+func (e *Engine) Supply(block *wire.Block) {
+	if block.Header.View > e.Final().View {
+		e.hold(block)
+	}
+}
+
 // Notarized is the highest view past the last slot in which the node knows of a notarized block, or zero.
 func (e *Engine) Notarized() (highest wire.View) {
 	if e.floor > e.Final().View {
