@@ -158,7 +158,8 @@ func (v *surveyView) checkPorts(plan *recovery.Plan) {
 func (v *surveyView) checkBatches(plan *recovery.Plan) {
 	s, last := v.survey, plan.Era.Kept.Last().Slot
 	if s.Unsettled {
-		v.warn("Storage nodes or executors are still catching up. Run this again in a while, to see which batches have survived.")
+		v.warn("Storage nodes or executors are still catching up, or waiting for archives that are slow or fail. " +
+			"Run this again in a while, to see which batches have survived.")
 		return
 	}
 	for _, gap := range s.Gaps() {

@@ -101,6 +101,8 @@ type debts struct {
 	group   uint8
 	seats   map[wire.LostBatch]wire.MemberSet // that lack each
 	striped pack.Shelves
+	// unlisted counts the running nodes that have given no list.
+	unlisted int
 }
 
 // batchesOf lists those of a slot that some node lacks, in a fixed order.
@@ -113,13 +115,18 @@ func (d debts) batchesOf(slot wire.Slot) []wire.LostBatch {
 // askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many.
 func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 	const maxLists = 32
-	told, group := debts{gap.Group, map[wire.LostBatch]wire.MemberSet{}, pack.Shelves{}}, s.End.Network.Group(gap.Group)
+	told, group := debts{group: gap.Group, seats: map[wire.LostBatch]wire.MemberSet{}, striped: pack.Shelves{}}, s.End.Network.Group(gap.Group)
 	for _, node := range s.running(wire.RoleStorage) {
-		for from, lists := gap.After+1, 0; lists < maxLists && slices.Contains(group.Nodes, node.ID); lists++ {
+		if !slices.Contains(group.Nodes, node.ID) {
+			continue
+		}
+		listed := false
+		for from, lists := gap.After+1, 0; lists < maxLists; lists++ {
 			list, ok := nodes.Ask([]Node{node}, &wire.AskLacked{AskDebts: wire.AskDebts{From: from}})[0].(*wire.Debts)
 			if !ok {
 				break
 			}
+			listed = listed || list.Through != 0
 			told.striped.Add(node.ID, list.Striped)
 			for _, b := range list.Batches {
 				seats := told.seats[b]
@@ -129,6 +136,9 @@ func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 			if from = max(from, list.Through+1); list.Through != 0 && (!list.More || from > upTo) {
 				break
 			}
+		}
+		if !listed {
+			told.unlisted++
 		}
 	}
 	return told

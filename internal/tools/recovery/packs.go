@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -16,8 +17,8 @@ const sectionsAtOnce = 64
 type packRead struct {
 	// possible says that one of them reads it, or has yet to find out.
 	possible bool
-	// unheard says that one of them has failed without the stripes of some others.
-	unheard bool
+	// unheard has the places in the group whose stripes a reader has had to do without.
+	unheard wire.MemberSet
 }
 
 // readPacks asks nodes that lacked one batch for the sections that it has, or may have. One that has shards by now has just read it.
@@ -33,7 +34,10 @@ func readPacks(nodes Nodes, readers []Node, sections []wire.SectionName) (r pack
 			for _, a := range shards.Answers {
 				found[i] = found[i] || a.Cause == wire.StoragePacked || a.Cause == wire.StorageBusy || (a.Cause == 0 && len(a.Shards) > 0)
 				if a.Cause == wire.StorageUnreadable {
-					failed[i], r.unheard = true, r.unheard || len(a.Shards) > 0
+					failed[i] = true
+					for _, stripe := range a.Shards {
+						r.unheard.Add(stripe.Index)
+					}
 				}
 			}
 		}
@@ -44,30 +48,41 @@ func readPacks(nodes Nodes, readers []Node, sections []wire.SectionName) (r pack
 	return r
 }
 
-// readsPacks reports whether storage is getting the first batch of a gap out of a pack, which takes as long as the archives do.
+// readsPacks reports whether storage may yet get the first slot of a gap out of a pack, which takes as long as the archives do.
 func (s *Survey) readsPacks(nodes Nodes) bool {
 	return slices.ContainsFunc(s.Gaps(), func(g Gap) bool {
 		if !g.Lacking {
 			return false
 		}
-		told := s.askDebts(nodes, g, g.After+1)
-		var possible bool
+		told, group := s.askDebts(nodes, g, g.After+1), s.End.Network.Group(g.Group)
+		// A node lists no debts while it cannot list its stripes. So many may have a pack that no other names.
+		silent := s.silent(s.End.Network, group.Nodes, new(wire.Era))
+		possible := told.unlisted > 0 && told.unlisted+len(silent) >= group.Size()-pack.Margin(group)-1
 		for _, b := range told.batchesOf(g.After + 1) {
-			seats := told.seats[b]
-			holders, _ := s.weighStripes(told, b.Slot, seats.Has)
-			readers := slices.DeleteFunc(s.running(wire.RoleStorage), func(v Node) bool {
-				return !slices.Contains(holders, v.ID) || !seats.Has(v.ID.Index)
-			})
-			var sections []wire.SectionName
-			for chain := wire.ChainID(1); len(readers) > 0 && s.End.Network.HasChain(chain); chain++ {
-				sections = append(sections, wire.SectionName{Slot: b.Slot, Batch: b.Root, Chain: chain})
-			}
-			if readPacks(nodes, readers, sections).possible {
+			if s.readsBatch(nodes, told, b) {
 				possible = true
-			} else if s.isLost(s.codingOf(g), seats.Has) {
+			} else if seats := told.seats[b]; s.isLost(s.codingOf(g), seats.Has) {
 				return false // so the gap stays, whatever becomes of the slot's other batches
 			}
 		}
 		return possible
 	})
+}
+
+// readsBatch reports whether the running nodes may yet read a batch from a pack.
+func (s *Survey) readsBatch(nodes Nodes, told debts, b wire.LostBatch) bool {
+	n, seats := s.End.Network, told.seats[b]
+	holders, _ := s.weighStripes(told, b.Slot, seats.Has)
+	readers := slices.DeleteFunc(s.running(wire.RoleStorage), func(v Node) bool {
+		return !slices.Contains(holders, v.ID) || !seats.Has(v.ID.Index)
+	})
+	var sections []wire.SectionName
+	for chain := wire.ChainID(1); len(readers) > 0 && n.HasChain(chain); chain++ {
+		sections = append(sections, wire.SectionName{Slot: b.Slot, Batch: b.Root, Chain: chain})
+	}
+	read := readPacks(nodes, readers, sections)
+	for place, id := range n.Group(told.group).Nodes {
+		read.possible = read.possible || (read.unheard.Has(uint8(place)) && s.Of(n, id) != nil)
+	}
+	return read.possible
 }

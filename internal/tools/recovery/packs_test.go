@@ -33,15 +33,38 @@ func TestAPlanKeepsAnUnfinishedBlockWhoseBatchAPackHas(t *testing.T) {
 func TestAPlanCutsNoSlotsThatStorageIsStillReadingFromAPack(t *testing.T) {
 	for _, answer := range []wire.StorageCause{wire.StorageBusy, wire.StoragePacked} {
 		s := newStage(t)
+		s.restore(700)
+		s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+		s.stand(1, 300, 700)
+		s.save(1, 250)
+		s.stripes, s.reading = 12, answer
+		require.True(t, s.survey().Unsettled)
+		require.Equal(t, 700, s.kept(recovery.Wishes{}))
+
+		s.rotten = true
+		require.Equal(t, 300, s.kept(recovery.Wishes{}))
+	}
+}
+
+func TestAPlanCutsNoSlotsThatArchivesWhichFailMayHave(t *testing.T) {
+	for name, c := range map[string]struct {
+		stripes, failing int
+		listsFail        bool
+		kept             int
+	}{
+		"all refuse reads":                      {12, 12, false, 800},
+		"all refuse lists too":                  {12, 12, true, 800},
+		"half of them do":                       {12, 6, true, 800},
+		"one does, and may complete the pack":   {6, 1, true, 800},
+		"one does, and could not complete it":   {5, 1, true, 300},
+		"a few do, and the others have nothing": {0, 3, true, 300},
+	} {
+		s := newStage(t)
 		s.restore(800)
 		s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
 		s.stand(1, 300, 800)
 		s.save(1, 250)
-		s.stripes, s.reading = 12, answer
-		require.True(t, s.survey().Unsettled)
-		require.Equal(t, 800, s.kept(recovery.Wishes{}))
-
-		s.rotten = true
-		require.Equal(t, 300, s.kept(recovery.Wishes{}))
+		s.stripes, s.failing, s.listsFail = c.stripes, c.failing, c.listsFail
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}), name)
 	}
 }

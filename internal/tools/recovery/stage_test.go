@@ -35,6 +35,8 @@ type stage struct {
 	waived  []wire.LostSpan      // were given up, and storage still lacks them
 
 	otherLog, rotten bool              // that pack has other batches, or cannot be read
+	failing          int               // so many of the first storage nodes have archives that refuse reads
+	listsFail        bool              // and lists
 	reading          wire.StorageCause // unless zero, the answer of a node that can read it
 
 	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
@@ -150,6 +152,10 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 			for slot := max(q.From, state.Complete+1); slot <= min(last, list.Through); slot++ {
 				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
 			}
+			if int(node.ID.Index) < s.failing && s.listsFail {
+				answers[i] = new(wire.Debts)
+				continue
+			}
 			answers[i], list.More = list, state.Owed > 0 && last > list.Through
 			if int(node.ID.Index) >= s.network.Storage().Size()-s.stripes && len(list.Batches) > 0 {
 				list.Striped = []wire.Pack{{Coding: wire.Coding{Needed: 7, Shards: 12}, First: 1, Last: lastSlot}}
@@ -191,11 +197,11 @@ func (s *stage) readPack(reader recovery.Node) (a wire.ShardAnswer) {
 	all := s.network.Storage().Nodes
 	if int(reader.ID.Index) < len(all)-s.stripes || s.otherLog {
 		return wire.ShardAnswer{Cause: wire.StorageNotFound}
-	} else if s.stripes >= 7 && !s.rotten {
+	} else if min(s.stripes, len(all)-s.failing) >= 7 && !s.rotten {
 		return wire.ShardAnswer{Cause: cmp.Or(s.reading, wire.StoragePacked)}
 	}
 	for _, id := range all {
-		if s.nodes[s.network.Member(id)] == nil {
+		if s.nodes[s.network.Member(id)] == nil || int(id.Index) < s.failing {
 			a.Shards = append(a.Shards, wire.IndexedShard{Index: id.Index})
 		}
 	}

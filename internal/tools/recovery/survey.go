@@ -70,7 +70,7 @@ type Survey struct {
 	Survivors []Survivor
 	End       *End // the furthest that any of them proves, or nil
 	Runs      bool // new slots keep coming
-	// Unsettled says that storage nodes or executors were still catching up when the survey ended.
+	// Unsettled says that storage nodes or executors were still catching up, or waiting for archives, when the survey ended.
 	Unsettled bool
 	// Cuts are the ends to choose from, the earliest first and End last. There are none unless lost batches call for an earlier one.
 	Cuts []Cut

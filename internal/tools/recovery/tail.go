@@ -53,7 +53,7 @@ func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire
 		}
 		group := s.End.Network.Group(batches[i].Header.Coding.Group).Nodes
 		readers := slices.DeleteFunc(slices.Clone(asked), func(v Node) bool { return !lacking.Has(v.ID.Index) || !slices.Contains(group, v.ID) })
-		if read := readPacks(nodes, readers, sections); !read.possible && !read.unheard {
+		if read := readPacks(nodes, readers, sections); !read.possible && read.unheard.Count() == 0 {
 			lost = append(lost, &batches[i].Header)
 		}
 	}
