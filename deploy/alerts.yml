@@ -227,7 +227,7 @@ groups:
           runbook: docs/operate/runbooks.md#archivecrowded
 
       - alert: ArchiveUnread
-        expr: harborline_archive_oldest_read_age_seconds > 90 * 86400
+        expr: harborline_archive_oldest_read_age_seconds > 90 * 86400 or harborline_packs_oldest_read_age_seconds > 90 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:

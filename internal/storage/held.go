@@ -61,6 +61,8 @@ func (h *packingHost) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) {
 // Spare leaves the disk's reserve twice, so that drafts never have live batches refused.
 func (h *packingHost) Spare() uint64 { return h.room.Free() - min(h.room.Free(), 2*reserveBytes) }
 
+func (h *packingHost) Tight() bool { return h.room.Tight() }
+
 func (h *packingHost) ClaimArchive(done func(bool, error)) { h.archiver.Claim(done) }
 
 // heldThrough is the slot up to which the node holds all that it should, whether or not any certificate counts on it.

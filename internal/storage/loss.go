@@ -26,9 +26,9 @@ const (
 // writeOff is a pass over the debts that waives those which were given up, and forgives those which are packed. Each start makes one,
 // if the log has a loss or a pack.
 type writeOff struct {
-	loss   wire.Slot // the newest when the pass began
-	packed wire.Slot // the same
-	cursor []byte    // nil once it has ended
+	loss   wire.Slot            // the newest when the pass began
+	packed spans.Set[wire.Slot] // then
+	cursor []byte               // nil once it has ended
 }
 
 // givenUpFor returns a test of a node's debts that is safe in a Work.
@@ -67,7 +67,7 @@ func (n *Node) nextWriteOff() []byte {
 	if len(n.cfg.LostSlots) > 0 && n.standing.placed {
 		loss = max(loss, 1)
 	}
-	if packed := n.books.checkpoint.PackedTo; loss != n.writeOff.loss || packed != n.writeOff.packed {
+	if packed := n.books.checkpoint.Packed; loss != n.writeOff.loss || !slices.Equal(packed, n.writeOff.packed) {
 		n.writeOff = writeOff{loss: loss, packed: packed, cursor: []byte{lostKeys}}
 	}
 	return n.writeOff.cursor
@@ -159,8 +159,8 @@ func (n *Node) listDebts(from wire.Slot, withWaived bool, answer func(wire.Messa
 		for _, b := range list.Batches {
 			owed = spans.Of(min(owed.After, b.Slot-1), max(owed.Until, b.Slot))
 		}
-		n.packs.Striped(spans.Set[wire.Slot]{}.With(owed), func(striped []wire.Pack, stripesErr error) {
-			if n.listingDebts, list.Striped = false, striped; err != nil || stripesErr != nil {
+		n.packs.Striped(spans.Set[wire.Slot]{}.With(owed), func(striped []wire.Pack, all bool, stripesErr error) {
+			if n.listingDebts, list.Striped, list.AllStriped = false, striped, all; err != nil || stripesErr != nil {
 				list = new(wire.Debts)
 			}
 			answer(list)

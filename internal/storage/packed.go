@@ -16,7 +16,7 @@ import (
 // an empty pack.
 //
 // A new era may keep a packed slot, and lose the pack's certificate. The slot is then a gap again, and the node gets its shards back
-// from those who still have their stripes of that pack. The slots of a broken pack become a gap too, and never count as packed again.
+// from those who still have their stripes of that pack. The slots of a broken pack become a gap too, until that pack is restored.
 
 // packsAtOnce are entered in one round.
 const packsAtOnce = 1 << 14
@@ -61,6 +61,7 @@ func (n *Node) planPacks(r *round) {
 		packedTo = r.packs[len(r.packs)-1].Pack.Last
 	}
 	r.striped, r.readable = min(packedTo, n.packs.HeldThrough()), n.packs.Readable()
+	r.restored = n.books.checkpoint.unpackedOf(n.packs.Restored(), n.cfg.Network)
 	if n.mustUnpack() && n.upkeep.idle() { // or else their shards may be on their way out
 		for _, s := range n.packs.Broken() {
 			r.broken = r.broken.With(slots{After: max(s.After, n.seatAdded()), Until: max(s.Until, n.seatAdded())})
@@ -83,6 +84,25 @@ func (u *update) unpack(broken spans.Set[wire.Slot]) {
 	p.Packed = left
 	for _, gap := range gaps {
 		u.addGap(gap)
+	}
+}
+
+// unpackedOf returns those of some slots that could count as packed, and do not.
+func (p *checkpoint) unpackedOf(some spans.Set[wire.Slot], network *wire.Network) spans.Set[wire.Slot] {
+	if len(some) == 0 {
+		return nil
+	}
+	for _, g := range giveUpsOf(network) {
+		some = some.Without(g.Slots)
+	}
+	return spans.InAtLeast(2, some, p.unpacked())
+}
+
+// repack undoes unpack. Like enterPacks, it leaves the debts to the next writeOff.
+func (u *update) repack(restored spans.Set[wire.Slot]) {
+	p := &u.checkpoint
+	if restored = p.unpackedOf(restored, u.network); len(restored) > 0 {
+		p.Packed, p.Gaps = spans.InAtLeast(1, p.Packed, restored), p.Gaps.Without(restored...)
 	}
 }
 

@@ -55,6 +55,9 @@ type askedPage struct {
 
 func (n *Node) serve(r *read) {
 	s, count := &n.server, len(r.ask.Sections)
+	for i := 0; i < count && r.ask.Audit && r.from.Role == wire.RoleGateway; i++ {
+		n.packs.Audit(r.ask.Sections[i].Slot)
+	}
 	if n.books.broken || len(s.queue) >= maxQueued || s.queued[r.from] >= maxQueuedPerSender {
 		n.shed(r)
 		return

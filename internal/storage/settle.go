@@ -83,7 +83,7 @@ type round struct {
 	keptFrom           disklog.Segment   // the first that stays though it is packed
 	packsKeepUp        bool
 	packs              []wire.CatalogEntry
-	broken             spans.Set[wire.Slot]
+	broken, restored   spans.Set[wire.Slot]
 	striped            wire.Slot
 	readable           spans.Set[wire.Slot] // of the packs
 	flush              bool
@@ -193,7 +193,7 @@ func (n *Node) settle() {
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+len(r.changes)+r.doubts > 0 ||
 		len(r.emptied) > 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks ||
-		len(r.packs)+len(r.broken) > 0 || r.striped != k.checkpoint.Striped
+		len(r.packs)+len(r.broken)+len(r.restored) > 0 || r.striped != k.checkpoint.Striped
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
@@ -338,6 +338,7 @@ func (n *Node) run(r *round) (err error) {
 func (r *round) enter(u *update) error {
 	u.enterPacks(r.packs)
 	u.unpack(r.broken)
+	u.repack(r.restored)
 	u.checkpoint.Striped = r.striped
 	r.writeOffNext = u.writeOff(r.writeOffFrom)
 	for _, d := range r.debts {

@@ -33,7 +33,7 @@ func (n *Node) listUnheld(ask *wire.AskUnheld, answer func(wire.Message)) {
 	}, func(err error) {
 		// The lost log may have made a pack of the block. The recovery reads that next, so the node must know of it.
 		slot := min(mayOrder.After, math.MaxInt64) + 1
-		n.packs.Striped(spans.Set[wire.Slot]{spans.Of(slot-1, slot)}, func(_ []wire.Pack, stripesErr error) {
+		n.packs.Striped(spans.Set[wire.Slot]{spans.Of(slot-1, slot)}, func(_ []wire.Pack, _ bool, stripesErr error) {
 			if n.listingDebts = false; err != nil || stripesErr != nil {
 				answer(nil)
 			} else {

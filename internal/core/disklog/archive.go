@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"math"
 	"path"
@@ -102,7 +101,7 @@ func (s *segments) isBad(segment Segment) bool {
 
 func (c copied) ReadAt(buf []byte, offset int64) (int, error) {
 	data, err := c.archive.Get(c.name, offset, len(buf))
-	if errors.Is(err, fs.ErrNotExist) {
+	if AnswerOf(err) == Missing {
 		return 0, fmt.Errorf("%w: the archive lacks %s", ErrCorrupt, c.name)
 	} else if err != nil && c.bad {
 		return 0, fmt.Errorf("%w: in the archive: %s", ErrUnreadable, err.Error())

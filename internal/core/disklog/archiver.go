@@ -98,7 +98,7 @@ func (a *Archiver) Unread() time.Duration {
 	if a.scrub == nil || a.scrub.round == nil || a.scrub.last() == 0 {
 		return 0
 	}
-	return max(a.cfg.Now().Sub(a.scrub.round.oldestRead()), 0)
+	return a.scrub.round.Unread(a.cfg.Now())
 }
 
 // UnreadDays is Unread in whole days. The Archiver may be nil.

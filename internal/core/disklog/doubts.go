@@ -11,11 +11,10 @@ import (
 	"harborline.example/harborline/internal/core/node"
 )
 
-// A read that fails says nothing of its file, since the archive may be down or refuse some of all reads. So it counts as a
-// strike only if a like read of another file is answered next. A file is bad after maxStrikes with no answer of its own. An
-// archive that refuses reads blindly brings that about for less than one doubt in 2^maxStrikes.
+// A read that fails says nothing of its file (answers.go), so the file is only put in doubt. It is bad after MaxStrikes with no answer
+// of its own.
 const (
-	maxStrikes, strikesPerStep = 24, 2
+	strikesPerStep = 2
 	// maxProbes are on their way at once.
 	maxProbes = 16
 	// maxFailedReads are kept for the scrub's next step. Other files come to it when they fail again.
@@ -136,7 +135,7 @@ func (s *segments) try(d *doubt, witnessFrom Segment, lost map[Segment]bool) (f 
 		if f.asked != 0 && (err == nil || !s.peeks(f.asked, witness)) { // after a read that has failed, only a read will do
 			f.silence = s.probe(f.asked, witness, like)
 		}
-		f.lost = errors.Is(f.silence, ErrCorrupt)
+		f.lost = f.asked != 0 && AnswerOf(f.silence).IsLoss()
 		if answered := f.asked != 0 && isAnswer(f.silence); !answered && (err != nil || !s.beside.answers(read)) {
 			break
 		}
@@ -161,7 +160,7 @@ func (s *segments) answers(read piece) bool {
 }
 
 // isAnswer reports whether a probe's result shows that the archive works.
-func isAnswer(failure error) bool { return failure == nil || errors.Is(failure, ErrCorrupt) }
+func isAnswer(failure error) bool { return AnswerOf(failure) != Unavailable }
 
 // judge reports the files that are lost or bad, and keeps the open doubts. It returns an error if no file has answered.
 func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
@@ -177,7 +176,7 @@ func (s *scrub) judge(asked []*doubt, findings []finding) (silence error) {
 		if f.silence == nil {
 			silence, s.witness = nil, f.asked
 		}
-		if d.strikes >= maxStrikes {
+		if d.strikes >= MaxStrikes {
 			s.log.segments.badFiles.Store(d.segment, true)
 			s.askAll = s.askAll || !s.known[d.segment]
 		}

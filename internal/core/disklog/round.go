@@ -19,9 +19,9 @@ const (
 	roundName = "archived-read.v1"
 )
 
-// round is the durable cursor that goes through the archive's files in order, and reads each one whole. It passes over
-// none, so it catches up after an outage.
-type round struct {
+// Round is the durable cursor that goes through files in order, so that each is read whole. It passes over none, so it catches up
+// after an outage. A caller whose files are no segments numbers them from 1.
+type Round struct {
 	file *keptFile
 
 	read   Segment   // the last that this round has read
@@ -37,14 +37,14 @@ type readMark struct {
 	at   time.Time
 }
 
-// loadRound goes by the clock if it has no file, so that a node which often loses its disk still comes to every segment.
+// LoadRound goes by the clock if it has no file, so that a node which often loses its disk still comes to every segment.
 // It then counts every file as read now.
-func loadRound(cfg node.Config, dir string, last Segment) *round {
-	r, now := new(round), cfg.Now()
+func LoadRound(cfg node.Config, dir string, last Segment) *Round {
+	r, now := new(Round), cfg.Now()
 	file, data := loadKept(cfg, dir, roundName, func() []byte { return codec.Encode(r) })
 	if codec.Decode(data, r) != nil || len(r.earlier) == 0 {
 		period := uint64(ReadAllWithin / time.Second)
-		*r = round{read: Segment(uint64(now.Unix()) % period * uint64(last) / period), began: now, earlier: []readMark{{1, now}}}
+		*r = Round{read: Segment(uint64(now.Unix()) % period * uint64(last) / period), began: now, earlier: []readMark{{1, now}}}
 		r.marks = slices.Clone(r.earlier)
 		r.keepPace(now, last)
 		file.stale = true
@@ -55,7 +55,7 @@ func loadRound(cfg node.Config, dir string, last Segment) *round {
 }
 
 // Code implements codec.Value.
-func (r *round) Code(c *codec.Coder) {
+func (r *Round) Code(c *codec.Coder) {
 	codec.Uint(c, &r.read)
 	codeTime(c, &r.began)
 	codec.Uint(c, &r.unread)
@@ -74,7 +74,8 @@ func codeTime(c *codec.Coder, t *time.Time) {
 	}
 }
 
-func (r *round) next(last Segment) Segment {
+// Next is the file whose turn comes first.
+func (r *Round) Next(last Segment) Segment {
 	if r.read >= last {
 		return 1
 	}
@@ -88,21 +89,21 @@ func share(files, last Segment) time.Duration {
 }
 
 // keepPace has the turns follow on from now, if the round is ahead of them or the clock has been set back.
-func (r *round) keepPace(now time.Time, last Segment) {
+func (r *Round) keepPace(now time.Time, last Segment) {
 	if latest := now.Add(-share(r.read, last)); r.began.After(latest) {
 		r.began = latest
 	}
 }
 
-// due reports whether the next file's turn has come, or it has waited for longer than a round, as after an outage. A mark
+// Due reports whether the next file's turn has come, or it has waited for longer than a round, as after an outage. A mark
 // may be a day older than the read.
-func (r *round) due(now time.Time, last Segment) bool {
+func (r *Round) Due(now time.Time, last Segment) bool {
 	r.keepPace(now, last)
 	return last > 0 && (!now.Before(r.began.Add(share(r.read+1, last))) || now.Sub(r.oldestRead()) > roundTime+day)
 }
 
-// advance notes that the next file has been read.
-func (r *round) advance(now time.Time, segment, last Segment) {
+// Advance notes that the next file has been read.
+func (r *Round) Advance(now time.Time, segment, last Segment) {
 	if len(r.marks) == 0 || now.Sub(r.marks[len(r.marks)-1].at).Abs() >= day {
 		r.marks = append(r.marks, readMark{segment, now})
 	}
@@ -115,15 +116,18 @@ func (r *round) advance(now time.Time, segment, last Segment) {
 }
 
 // hurry has every file read soon, since an archive that has let one rot may have more.
-func (r *round) hurry(last Segment) {
+func (r *Round) hurry(last Segment) {
 	if r.unread == 0 {
 		r.unread, r.file.stale = last, true
 		r.file.save()
 	}
 }
 
+// Unread is how long the file that was read longest ago has gone unread.
+func (r *Round) Unread(now time.Time) time.Duration { return max(now.Sub(r.oldestRead()), 0) }
+
 // oldestRead is when the next file was last read, or up to a day before.
-func (r *round) oldestRead() (at time.Time) {
+func (r *Round) oldestRead() (at time.Time) {
 	for i, m := range r.earlier {
 		if i == 0 || m.from <= r.read+1 {
 			at = m.at

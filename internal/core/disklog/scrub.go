@@ -26,7 +26,7 @@ const (
 )
 
 // scrub looks for segments that the archive has lost or damaged. Its cursor goes round the archive's lists and compares
-// each with the catalog, as fast as a daily budget allows. A slower round reads each file whole (round.go),
+// each with the catalog, as fast as a daily budget allows. A slower Round reads each file whole (round.go),
 // and half of that budget hastens it.
 //
 // A list may be late, and a read may fail by chance, so either only puts a file in doubt (doubts.go). The archive is
@@ -45,7 +45,7 @@ type scrub struct {
 
 	budget    budget
 	cursor    Segment   // in the last list that was compared
-	round     *round    // nil until the catalog is complete
+	round     *Round    // nil until the catalog is complete
 	credit    int64     // bytes that the round may read ahead of their turn
 	readAfter time.Time // when it may do so next
 	reading   bool
@@ -104,7 +104,7 @@ func (s *scrub) survey() {
 			s.survey()
 		default:
 			if s.round == nil {
-				s.round = loadRound(s.cfg, files.dir, s.last())
+				s.round = LoadRound(s.cfg, files.dir, s.last())
 				s.recallRot()
 			}
 			s.noteUnlisted(unlisted)
@@ -208,7 +208,7 @@ func (s *scrub) routine() {
 	}
 	switch rested := !now.Before(s.readAfter); {
 	case s.reading:
-	case s.readsAll() && (s.round.due(now, s.last()) || (rested && s.round.unread > 0)):
+	case s.readsAll() && (s.round.Due(now, s.last()) || (rested && s.round.unread > 0)):
 		s.readNext(false)
 	case affords && rested:
 		s.readNext(true)
@@ -314,7 +314,7 @@ func (s *segments) absent(among Stretch) (map[Segment]bool, error) {
 // readNext reads the round's next file whole. On credit, it does so only if that covers the file. It also looks after
 // that part of the catalog.
 func (s *scrub) readNext(onCredit bool) {
-	files, segment, relistAt, credit := s.log.segments, s.round.next(s.last()), s.nextUnlisted(), s.credit
+	files, segment, relistAt, credit := s.log.segments, s.round.Next(s.last()), s.nextUnlisted(), s.credit
 	var damage, unlisted []Stretch
 	var l listing
 	var away, tooLarge bool
@@ -335,7 +335,7 @@ func (s *scrub) readNext(onCredit bool) {
 			return
 		}
 		if err == nil && s.last() > 0 { // a file that keeps failing comes to count as damaged, so none holds up the round
-			s.round.advance(s.cfg.Now(), segment, s.last())
+			s.round.Advance(s.cfg.Now(), segment, s.last())
 		}
 		if unknown == nil && err == nil && len(damage) == 0 {
 			s.clear(segment)

@@ -22,14 +22,14 @@ func TestTheScrubKeepsToItsPeriod(t *testing.T) {
 
 func FuzzRound(f *testing.F) {
 	now := time.Unix(1_800_000_000, 0)
-	f.Add(codec.Encode(&round{read: 3, began: now, unread: 2, marks: []readMark{{1, now}}, earlier: []readMark{{1, now}, {5, now}}}), uint32(9))
+	f.Add(codec.Encode(&Round{read: 3, began: now, unread: 2, marks: []readMark{{1, now}}, earlier: []readMark{{1, now}, {5, now}}}), uint32(9))
 	f.Fuzz(func(t *testing.T, data []byte, files uint32) {
-		r, last := new(round), Segment(max(files, 1))
+		r, last := new(Round), Segment(max(files, 1))
 		if codec.Decode(data, r) != nil {
 			return
 		}
 		require.Equal(t, data, codec.Encode(r))
-		r.due(now, last)
-		require.True(t, 1 <= r.next(last) && r.next(last) <= last)
+		r.Due(now, last)
+		require.True(t, 1 <= r.Next(last) && r.Next(last) <= last)
 	})
 }

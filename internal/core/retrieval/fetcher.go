@@ -169,7 +169,7 @@ func (f *Fetcher) want(
 	return w
 }
 
-// AskAll has every node read its shard, which is how a node finds rot in it. The want then waits for each node that is not
+// AskAll has every node read its shard and its stripe, which is how it finds rot. The want then waits for each node that is not
 // suspect. It must be called in the event that made the want.
 func (w *Want) AskAll() { w.everyShard = true }
 

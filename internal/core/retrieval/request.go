@@ -128,6 +128,7 @@ func (f *Fetcher) send(r *request) {
 	m := &wire.AskShards{Request: f.next, Sections: make([]wire.SectionName, len(r.asks)), One: !r.enough, Enough: r.enough}
 	for i, a := range r.asks {
 		m.One = m.One && a.want.rests == 0 && dispersal.Kept(a.want.coding) > 1 // second shards are the last resort
+		m.Audit = m.Audit || a.want.everyShard
 		m.Sections[i] = wire.SectionName{Slot: a.want.slot, Batch: a.want.batch, Chain: a.want.ref.Chain}
 	}
 	f.requests[m.Request] = r

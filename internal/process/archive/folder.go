@@ -99,6 +99,11 @@ func (f folder) put(ctx context.Context, name string, data *io.SectionReader) er
 		return err
 	}
 	_ = dir.RemoveAll(drafts) // if it fails, only room is lost
+	return f.syncName(name)
+}
+
+// syncName makes a file's name durable, and those of its folders.
+func (f folder) syncName(name string) (err error) {
 	for name != "." && err == nil {
 		name = path.Dir(name)
 		err = durable.SyncDir(durable.OS, f.path(name))

@@ -17,6 +17,8 @@ type Debts struct {
 	More    bool // it lacks batches of later slots too
 	Batches []LostBatch
 	Striped []Pack // of which it has a stripe, sound or not, and which may have some of those batches
+	// AllStriped says that it has no other such stripe. Release 0.6.0 never says so, and leaves out those that it could not read.
+	AllStriped bool
 }
 
 // AskBody asks a sequencer for the Body of a block that is not final. Anyone may ask.
@@ -70,6 +72,7 @@ func (d *Debts) Code(c *codec.Coder) {
 	c.Bool(&d.More)
 	codec.List(c, &d.Batches, MaxList)
 	codec.List(c, &d.Striped, MaxList)
+	c.Mark('a', &d.AllStriped)
 }
 
 // Code implements codec.Value.

@@ -88,6 +88,8 @@ type AskShards struct {
 	One bool
 	// Enough asks a node that has to read a section from a pack for as many shards as rebuild it. Release 0.6.0 passes over it.
 	Enough bool
+	// Audit has the node read its whole stripes of those slots afterwards. Release 0.6.0 passes over it.
+	Audit bool
 }
 
 // Shards answers AskShards, section by section.
@@ -260,6 +262,7 @@ func (a *AskShards) Code(c *codec.Coder) {
 	codec.List(c, &a.Sections, MaxAskedSections)
 	c.Bool(&a.One)
 	c.Mark('e', &a.Enough)
+	c.Mark('a', &a.Audit)
 }
 
 // Code implements codec.Value.

@@ -14,7 +14,7 @@ const (
 	slowChunk, lostChunk = 500 * time.Millisecond, 10 * time.Second
 	// A member that has failed or been slow is asked last for suspectTicks.
 	suspectTicks = 10 * ticksPerSecond
-	// maxServing chunks are read for one member at once. It is refused further ones.
+	// maxServing chunks may be open for one member. It is refused further ones.
 	maxServing = 512
 	// keptProvers spare most reads the tree.
 	keptProvers = 64
@@ -48,7 +48,7 @@ func (k *chunks) forget(p *wire.Pack) { delete(k.provers, *p) }
 // getChunk asks one member, which may be this node. done runs as a later event. slow, unless it is nil, may run once before that.
 func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), done chunkUser) {
 	if from == c.position {
-		c.readChunk(p, at, done)
+		c.readChunk(p, at, from, done)
 		return
 	}
 	k, a := &c.chunks, &chunkAsk{pack: p, at: at, from: from, done: done}
@@ -94,48 +94,28 @@ func (c *Core) serveChunk(to uint8, m *wire.AskChunk) {
 	if k.serving[to]++; k.serving[to] > maxServing || m.Pack.Check() != nil || at.Stripe >= m.Pack.Coding.Shards || at.Row >= pack.Rows(&m.Pack) {
 		answer(nil, false)
 	} else {
-		c.readChunk(&m.Pack, at, answer)
+		c.readChunk(&m.Pack, at, to, answer)
 	}
 }
 
-// readChunk is getChunk from this node's draft or shelf.
-func (c *Core) readChunk(p *wire.Pack, at pack.Address, done chunkUser) {
-	k := &c.chunks
-	d, prover := c.draftOf(p), k.provers[*p]
-	if d == nil && at.Stripe != c.position {
+// readChunk is getChunk from this node's draft or shelf, for a member.
+func (c *Core) readChunk(p *wire.Pack, at pack.Address, member uint8, done chunkUser) {
+	d := c.draftOf(p)
+	if d == nil && at.Stripe == c.position {
+		c.queueRead(rowOf{*p, at.Row}, member, done)
+		return
+	} else if d == nil {
 		c.cfg.After(0, func() { done(nil, false) })
 		return
 	}
-	var chunks []pack.Checked
+	var chunk pack.Checked
 	var err error
-	c.cfg.Work(func() {
-		if d != nil {
-			chunks = make([]pack.Checked, 1)
-			chunks[0], err = d.chunk(at)
-			return
-		}
-		if prover == nil {
-			prover, err = c.shelf.prover(p)
-		}
-		if err == nil {
-			chunks, err = c.shelf.chunks(p, prover, at.Row, 1)
-		}
-	}, func() {
-		switch {
-		case err != nil && d != nil:
-			c.discard(d)
-		case err != nil:
-			c.suspect(p, at.Row)
-		case d == nil:
-			if len(k.provers) == keptProvers {
-				clear(k.provers)
-			}
-			k.provers[*p] = prover
-		}
+	c.cfg.Work(func() { chunk, err = d.chunk(at) }, func() {
 		if err != nil {
-			done(nil, d == nil && isDamage(err))
+			c.discard(d)
+			done(nil, false)
 		} else {
-			done(&chunks[0], false)
+			done(&chunk, false)
 		}
 	})
 }

@@ -1,49 +1,46 @@
 package packing
 
 import (
-	"errors"
 	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // One check serves a new disk, a successor that adopts a bucket, and the routine (watch.go): it reads a stripe's tree and one of its
-// chunks. Any loss has every stripe checked.
+// chunks. It goes on until it has a verdict (reading.go). Any loss has every stripe checked.
 
 const (
 	// startSamples are checked after each start, beside the oldest and the newest stripe.
 	startSamples = 8
+	maxDoubts    = 2 + startSamples
 	checksAtOnce = 8
-	// maxPause is the ticks between two tries of an archive that has long been down.
-	maxPause = 3 * 60 * ticksPerSecond
+	// maxSamples leave some of those to the doubts.
+	maxSamples = checksAtOnce / 2
 )
 
 // holdings says of each ordered pack whether the node holds its stripe. The sets have the packs' slots.
 type holdings struct {
-	unheld spans.Set[wire.Slot]
-	// Each pack of unheld is in one of these two, unless it is being checked.
-	unchecked, lacking spans.Set[wire.Slot]
-	// lost are those of lacking whose files are surely missing or wrong.
-	lost spans.Set[wire.Slot]
-	// broken is as in broken.go, and recount says that it may be out of date.
-	broken  spans.Set[wire.Slot]
-	recount bool
+	states
 	// excused are packs whose certificates do not count on this seat.
 	excused spans.Set[wire.Slot]
+	// broken, restored and readWhole are as in broken.go.
+	broken, restored, readWhole spans.Set[wire.Slot]
+	// losses counts the times that all stripes were put in doubt. No reading that began before makes one held.
+	losses int
 
-	suspects []suspect // held stripes that are to be checked first
-	doubts   int       // the suspects that wait or are being checked
+	suspects []suspect            // to be checked first
+	doubts   []suspect            // that wait or are being checked; the node does not vouch meanwhile
+	samples  []wire.Slot          // of the held stripes that are being checked without any doubt
+	taken    spans.Set[wire.Slot] // the unchecked ones that are being checked
 	checking int
 	looking  bool // for the pack of the next check
-	// unexplained says that a held stripe could not be read, perhaps only because the archive was down.
-	unexplained bool
-	pause       int // in ticks, after such a failure
-	checkAfter  int
-	mendAfter   int
-	mended      wire.Slot // the last slot of the pack whose repair was tried last
+
+	mendAfter int
+	mended    wire.Slot // the last slot of the pack whose repair was tried last
 }
 
 type suspect struct {
@@ -56,7 +53,7 @@ const anyRow = -1
 // HeldThrough is the slot up to which the node holds its stripe of each ordered pack that is not broken. It has no bound
 // if the node holds them all.
 func (c *Core) HeldThrough() wire.Slot {
-	if unheld := c.held.unheld.Without(c.held.broken...); len(unheld) > 0 {
+	if unheld := c.held.unheld().Without(c.held.broken...); len(unheld) > 0 {
 		return unheld[0].After
 	}
 	return math.MaxUint64
@@ -65,27 +62,34 @@ func (c *Core) HeldThrough() wire.Slot {
 // HoldsSigned reports whether the node holds each stripe that a certificate counts on, and has no reason to doubt that.
 func (c *Core) HoldsSigned() bool {
 	h := &c.held
-	return h.doubts == 0 && !c.watch.silent() && len(h.unheld.Without(h.excused...).Without(h.broken...)) == 0
+	return len(h.doubts) == 0 && !c.watch.silent() && !slices.ContainsFunc(h.states[:], h.countsOn)
 }
 
 // ArchiveFault reports whether the node's archive is silent, or has failed to give a stripe that a certificate counts on.
 func (c *Core) ArchiveFault() bool {
-	h := &c.held
-	return c.watch.silent() || len(h.lacking.Without(h.excused...).Without(h.broken...)) > 0
+	return c.watch.silent() || c.held.countsOn(c.held.lacking())
+}
+
+// countsOn reports whether a certificate counts on the node's stripe of any of some slots.
+func (h *holdings) countsOn(slots spans.Set[wire.Slot]) bool {
+	return len(slots.Without(h.excused...).Without(h.broken...)) > 0
 }
 
 // recallHeld trusts what was held before the start once a few samples have passed, so that a start takes no longer with age.
 func (c *Core) recallHeld(through wire.Slot) {
-	h, striped := &c.held, c.catalog.striped(c.position)
-	h.unheld = striped.Without(spans.Of(0, through))
-	h.unchecked, h.recount, c.turns.due = h.unheld, true, true
-	if held := striped.Without(h.unheld...); len(held) > 0 {
+	c.held.set(unchecked, c.catalog.striped(c.position).Without(spans.Of(0, through))...)
+	c.turns.due = true
+	if held := c.heldSlots(); len(held) > 0 {
 		c.doubt(held[0].After+1, anyRow)
 		c.doubt(held[len(held)-1].Until, anyRow)
 		for range startSamples {
 			c.doubt(c.anyOf(held), anyRow)
 		}
 	}
+}
+
+func (c *Core) heldSlots() spans.Set[wire.Slot] {
+	return c.catalog.striped(c.position).Without(c.held.unheld()...)
 }
 
 // anyOf picks from a set that is not empty.
@@ -106,32 +110,48 @@ func (c *Core) owe(p *wire.Pack, signed bool) {
 	for o := range c.offers() {
 		shelved = shelved || (o.shelved && o.pack == *p)
 	}
-	if h.recount, c.turns.due = true, true; shelved || !c.hasStripe(p) {
+	if c.turns.due = true; shelved || !c.hasStripe(p) {
 		return
 	}
-	if h.unheld, h.unchecked = h.unheld.With(p.Slots()), h.unchecked.With(p.Slots()); !signed {
+	if h.set(unchecked, p.Slots()); !signed {
 		h.excused = h.excused.With(p.Slots())
 	}
 }
 
 // suspect follows a failed read of a stripe, which a peer may have made up.
-func (c *Core) suspect(p *wire.Pack, row int) {
-	c.chunks.forget(p)
-	for o := range c.offers() {
-		o.shelved = o.shelved && o.pack != *p
+func (c *Core) suspect(p *wire.Pack, row int, answer disklog.Answer) {
+	h, check := &c.held, func() { c.sample(p, row) }
+	if answer.IsLoss() {
+		c.chunks.forget(p)
+		for o := range c.offers() {
+			o.shelved = o.shelved && o.pack != *p
+		}
+		check = func() { c.doubt(p.First, row) }
 	}
-	if c.hasStripe(p) && !c.held.unheld.Has(p.First) && c.held.doubts < 2+startSamples {
+	if c.hasStripe(p) && len(h.doubts) < maxDoubts && (answer.IsLoss() || len(h.samples) < maxSamples) {
 		c.find(p.First, func(ordered *wire.Pack) {
 			if ordered != nil && *ordered == *p {
-				c.doubt(p.First, row)
+				check()
 			}
 		})
 	}
 }
 
+// doubt keeps the node from vouching until a stripe has been checked.
 func (c *Core) doubt(slot wire.Slot, row int) {
-	if h := &c.held; !h.unheld.Has(slot) && h.doubts < 2+startSamples && !slices.Contains(h.suspects, suspect{slot, row}) {
-		h.suspects, h.doubts, c.turns.due = append(h.suspects, suspect{slot, row}), h.doubts+1, true
+	h, s := &c.held, suspect{slot, row}
+	known := h.lacking().Has(slot) || (row == anyRow && h.states[unchecked].Has(slot))
+	if !known && len(h.doubts) < maxDoubts && !slices.Contains(h.doubts, s) {
+		h.suspects, h.doubts, c.turns.due = append(h.suspects, s), append(h.doubts, s), true
+	}
+}
+
+// sample checks a held stripe that the node goes on counting on, unless it is busy with others.
+func (c *Core) sample(p *wire.Pack, row int) {
+	h := &c.held
+	if h.of(p) == held && len(h.samples) < maxSamples && !slices.Contains(h.samples, p.First) {
+		h.samples = append(h.samples, p.First)
+		c.check(p, row, func() { h.samples = slices.DeleteFunc(h.samples, func(slot wire.Slot) bool { return slot == p.First }) })
 	}
 }
 
@@ -146,59 +166,67 @@ func (c *Core) startChecks() {
 			}
 		})
 	}
-	switch {
+	switch waiting := h.states[unchecked].Without(h.taken...); {
 	case h.looking || h.checking >= checksAtOnce:
 	case len(h.suspects) > 0:
 		lookUp(h.suspects[0].slot, func(p *wire.Pack) {
-			c.check(p, h.suspects[0].row, true, func() { h.doubts-- })
+			s := h.suspects[0]
 			h.suspects = h.suspects[1:]
+			c.check(p, s.row, func() { h.doubts = slices.DeleteFunc(h.doubts, func(other suspect) bool { return other == s }) })
 		})
-	case len(h.unchecked) > 0 && c.ticks >= h.checkAfter:
-		lookUp(h.unchecked[0].After+1, func(p *wire.Pack) {
-			h.unchecked = h.unchecked.Without(p.Slots())
-			c.check(p, anyRow, false, func() {})
+	case len(waiting) > 0:
+		lookUp(waiting[0].After+1, func(p *wire.Pack) {
+			h.taken = h.taken.With(p.Slots())
+			c.check(p, anyRow, func() { h.taken = h.taken.Without(p.Slots()) })
 		})
 	}
 }
 
-func (c *Core) check(p *wire.Pack, row int, wasHeld bool, done func()) {
-	h := &c.held
-	if h.checking++; row == anyRow {
+func (c *Core) check(p *wire.Pack, row int, done func()) {
+	if c.held.checking++; row == anyRow {
 		row = c.cfg.Rand().IntN(pack.Rows(p))
 	}
-	var err error
-	c.cfg.Work(func() { err = c.shelf.check(p, row) }, func() {
-		h.checking, c.turns.due = h.checking-1, true
-		if done(); err == nil {
-			if c.metrics.checked.Inc(); !wasHeld && !h.lacking.Has(p.First) && !h.unchecked.Has(p.First) {
-				h.unheld, h.pause = h.unheld.Without(p.Slots()), 0
-			}
-			return
+	c.judge(sampleOf(p, row), func(sound bool) {
+		if c.held.checking--; sound {
+			c.metrics.checked.Inc()
 		}
-		if wasHeld && !h.unheld.Has(p.First) {
-			if c.failed("check", p.First, err); isDamage(err) {
-				c.metrics.damaged.Inc()
-				c.doubtAll()
-			} else {
-				h.unexplained = true
-			}
+		done()
+	})
+}
+
+// judge gives the stripe of an ordered pack the state that a reading shows.
+func (c *Core) judge(r *reading, done func(sound bool)) {
+	h, p := &c.held, r.pack
+	losses := h.losses
+	r.sync = h.of(p) == unchecked
+	c.read(r, func(err error) {
+		was := h.of(p)
+		if err != nil && was == held {
+			c.failed("check", p.First, err)
+			c.metrics.damaged.Inc()
+			c.doubtAll()
 		}
-		h.unheld, h.lacking, h.unchecked = h.unheld.With(p.Slots()), h.lacking.With(p.Slots()), h.unchecked.Without(p.Slots())
-		if isDamage(err) {
-			h.lost = h.lost.With(p.Slots())
-		} else { // or an archive that is down would have every stripe read back whole
-			h.pause = min(max(2*h.pause, restTicks), maxPause)
-			h.checkAfter = c.ticks + h.pause
+		switch answer := disklog.AnswerOf(err); {
+		case answer.IsLoss():
+			h.set(lost, p.Slots())
+		case answer == disklog.Unavailable && was != lost:
+			h.set(unreadable, p.Slots())
+		case answer == disklog.Sound && was == unchecked && r.sync && losses == h.losses:
+			h.set(held, p.Slots())
 		}
+		if err != nil {
+			h.readWhole = h.readWhole.Without(p.Slots())
+		}
+		c.turns.due = true
+		done(err == nil)
 	})
 }
 
 // doubtAll follows the loss of a stripe, which may not be the only one.
 func (c *Core) doubtAll() {
 	h := &c.held
-	h.unexplained = false
-	all := c.catalog.striped(c.position)
-	h.unheld, h.unchecked = all, all.Without(h.lacking...)
+	h.losses++
+	h.set(unchecked, c.heldSlots()...)
 	for o := range c.offers() {
 		o.shelved = false
 	}
@@ -208,12 +236,13 @@ func (c *Core) doubtAll() {
 // wait for the rest, since they may be thousands.
 func (c *Core) startMending() {
 	h := &c.held
-	if c.shelving || len(h.lacking) == 0 || c.ticks < h.mendAfter {
+	lacking := h.lacking()
+	if c.shelving || len(lacking) == 0 || c.ticks < h.mendAfter {
 		return
 	}
-	wanted := h.lacking.Without(h.broken...)
+	wanted := lacking.Without(h.broken...)
 	if len(wanted) == 0 {
-		wanted = h.lacking
+		wanted = lacking
 	}
 	later := wanted.Without(spans.Of(0, h.mended))
 	if len(later) == 0 {
@@ -232,19 +261,13 @@ func (c *Core) mend(p *wire.Pack) {
 	h.mended = p.Last
 	c.shelve(p, func(d *draft, done func(error)) { c.recode(p, d, c.rowsOfHolders(p), done) }, func(written bool, err error) {
 		if err != nil {
-			if h.mendAfter = c.ticks + restTicks; errors.Is(err, errNoChunk) { // its archive has answered, and not with the stripe
-				h.lost = h.lost.With(p.Slots())
-			}
+			h.mendAfter = c.ticks + restTicks
 			c.failed("repair", p.First, err)
 			return
 		}
 		if written {
-			if c.metrics.mended.Inc(); h.unexplained {
-				c.doubtAll()
-			}
+			c.metrics.mended.Inc()
 		}
-		h.unheld, h.lacking, h.unchecked = h.unheld.Without(p.Slots()), h.lacking.Without(p.Slots()), h.unchecked.Without(p.Slots())
-		h.lost = h.lost.Without(p.Slots())
-		h.pause, h.checkAfter, h.unexplained = 0, 0, h.unexplained && len(h.lacking) > 0
+		h.set(held, p.Slots())
 	})
 }

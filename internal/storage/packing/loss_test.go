@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
@@ -125,4 +126,61 @@ func TestABatchOfARottenPackIsLostOnlyIfItCannotBeRead(t *testing.T) {
 	r.Run(10 * time.Second)
 	finds(nil)
 	finds([]*batch{first, second}, last.ID)
+}
+
+// earlier has the nodes answer as in release 0.6.0, which leaves out the stripes that it could not read, and names no cause for a packed section.
+type earlier struct{ *witnesses }
+
+func (w earlier) Debts(ctx context.Context, id wire.NodeID, from wire.Slot) *wire.Debts {
+	list := w.witnesses.Debts(ctx, id, from)
+	list.Striped, list.AllStriped = nil, false
+	return list
+}
+
+func (w earlier) Kept(ctx context.Context, id wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer {
+	answers := w.witnesses.Kept(ctx, id, sections)
+	for i, a := range answers {
+		switch a.Cause {
+		case wire.StorageUnreadable:
+			answers[i] = wire.ShardAnswer{Cause: wire.StorageBusy}
+		case wire.StoragePacked:
+			answers[i].Cause = 0
+		default:
+		}
+	}
+	return answers
+}
+
+func TestTheSilenceOfAnEarlierReleaseLosesNoBatch(t *testing.T) {
+	r := newRig(t, 5)
+	r.release(1, 100_000)
+	first := r.batches[0]
+	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.PackOffers: // as that release says after some refusals
+			m.Lacks, m.Holds = spans.Set[wire.Slot]{{Until: r.packed()}}, nil
+		case *wire.FoundChunk:
+			m.Lost = false
+		case *wire.Shards: // so that no repair ends
+			return nil
+		}
+		return m
+	}
+	r.await("every node owes the first batch", func() bool {
+		r.Run(time.Second)
+		return !slices.ContainsFunc(r.nodes, func(n *sim.Node) bool { return !r.owes(n, first) })
+	})
+	found, err := audit.FindLoss(t.Context(), earlier{&witnesses{rig: r}}, r.Network, r.head, nil)
+	require.NoError(t, err)
+	require.Zero(t, found.Count)
+
+	for _, n := range r.nodes {
+		archiveOf(n).Down = true
+	}
+	r.Run(10 * time.Second) // until no frame is left in memory
+	for _, w := range []audit.Witnesses{&witnesses{rig: r}, earlier{&witnesses{rig: r}}} {
+		if found, err = audit.FindLoss(t.Context(), w, r.Network, r.head, nil); err == nil {
+			require.Zero(t, found.Count)
+		}
+	}
 }

@@ -1,23 +1,18 @@
 package packing
 
 import (
-	"errors"
-	"io"
-	"io/fs"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/base/metric"
-	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
 type metrics struct {
 	built, copied, vouched, shelved, mended, checked, sections prometheus.Counter
-	archiveFailures, damaged                                   prometheus.Counter
+	archiveFailures, damaged, scrubbed                         prometheus.Counter
 	failures                                                   *prometheus.CounterVec
 	awaited                                                    *prometheus.GaugeVec
-	packed, unheld, absent, waiting                            prometheus.Gauge
+	packed, unheld, absent, waiting, unread                    prometheus.Gauge
 
 	quietUntil int // the tick before which no further failure is logged
 }
@@ -31,44 +26,25 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		shelved:         family.Counter("stored_bytes", "Bytes of the stripes that it has stored and read back."),
 		mended:          family.Counter("repaired", "Stripes that it has rebuilt from the others'."),
 		checked:         family.Counter("checked_chunks", "Chunks of its stripes that a check has found sound."),
+		scrubbed:        family.Counter("scrubbed", "Stripes that it has read whole again, and found sound."),
 		sections:        family.Counter("read_sections", "Sections whose shards it has served from a pack."),
 		failures:        family.CounterBy("work", "failures", "Builds, verifications, stores, moves, checks and repairs that failed."),
 		archiveFailures: family.Counter("archive_failures", "Reads and writes of stripes that the archive has refused or not answered."),
-		damaged:         family.Counter("damaged", "Times that a stripe which the node held was found missing or wrong."),
+		damaged:         family.Counter("damaged", "Times that a stripe which the node held was found missing, wrong or unreadable."),
 		packed:          family.Gauge("slot", "The last slot of the group's ordered packs."),
 		unheld:          family.Gauge("unheld_slots", "Slots of the ordered packs whose stripes the node lacks, or has yet to check."),
+		unread:          family.Gauge("oldest_read_age_seconds", "How long the stripe that was read longest ago has gone unread. Only a read shows rot."),
 		waiting:         family.Gauge("waiting_seconds", "How long the next range of slots has been complete, without a pack."),
 		awaited:         family.GaugeBy("member", "awaited", "1 for each member whose receipt or presence the next pack lacks."),
 		absent:          family.Gauge("absent_members", "Members of the group that sign for no pack now. With more than one, none is made."),
 	}
 }
 
-// counted is an archive whose failures show. A missing file is none, since each stripe is looked for before it is stored.
-type counted struct {
-	node.Archive
-	failures prometheus.Counter
-}
-
-func (a counted) count(err error) error {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		a.failures.Inc()
-	}
-	return err
-}
-
-func (a counted) Put(name string, data *io.SectionReader) error {
-	return a.count(a.Archive.Put(name, data))
-}
-
-func (a counted) Get(name string, offset int64, length int) ([]byte, error) {
-	data, err := a.Archive.Get(name, offset, length)
-	return data, a.count(err)
-}
-
 func (c *Core) observe() {
 	absent, _ := c.absent()
 	c.metrics.packed.Set(float64(c.catalog.packed()))
-	c.metrics.unheld.Set(float64(c.held.unheld.Count()))
+	c.metrics.unheld.Set(float64(c.held.unheld().Count()))
+	c.metrics.unread.Set(c.Unread().Seconds())
 	c.metrics.absent.Set(float64(absent))
 	c.metrics.waiting.Set(float64(c.turns.stood / ticksPerSecond))
 }

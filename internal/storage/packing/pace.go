@@ -27,7 +27,7 @@ type pace struct {
 
 // paceOf is zero if there is no time to spare.
 func (c *Core) paceOf(p *wire.Pack) pace {
-	if len(c.turns.ranges) > openRanges/2 || len(c.held.lacking) > 0 {
+	if len(c.turns.ranges) > openRanges/2 || len(c.held.lacking()) > 0 {
 		return pace{}
 	}
 	return pace{c.cfg.Archiving.Packing.Pause, max(pack.StripeBytes(p), leastPacedBytes)}

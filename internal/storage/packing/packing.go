@@ -16,7 +16,7 @@
 //   - A receipt expires after ReceiptLife. So once KnownThrough is that far past a start, the node knows of every pack that it has
 //     signed for. So it does if no unpacked range had ended by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
-//   - A stripe counts as held only once it has been read, and no longer after any read of it has failed (held.go).
+//   - A stripe counts as held only once it has been read, and as lost only once it was found missing or wrong (states.go).
 //   - Every chunk from a peer or the shelf is checked against the pack's root before it is used or served (chunks.go).
 //
 // One member of each other zone builds the same pack again, so that no stripe crosses between zones (copy.go).
@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	// TickEvery is how often the host calls Tick. The core counts ticks, and reads no clock.
+	// TickEvery is how often the host calls Tick. The core counts ticks, and only its round reads a clock.
 	TickEvery      = 250 * time.Millisecond
 	ticksPerSecond = int(time.Second / TickEvery)
 	usualPatience  = 2 * time.Minute
@@ -64,6 +64,8 @@ type Host interface {
 	AskOwn(ask *wire.AskShards, answer func(*wire.Shards))
 	// Spare is the bytes of the disk that drafts may take.
 	Spare() uint64
+	// Tight is that of disklog.Room.
+	Tight() bool
 	// ClaimArchive finds out whether one more file may depend on the archive, which too many nodes may share.
 	ClaimArchive(done func(allowed bool, err error))
 }
@@ -83,10 +85,12 @@ type Core struct {
 	held    holdings
 	shelf   shelf
 	watch   watch
+	scrub   scrub
 	drafts  drafts
 	turns   turns
 	blocks  []*blockAsk
 	chunks  chunks
+	queue   queue
 	reads   reads
 
 	// The node runs at most one job of each kind.
@@ -101,11 +105,12 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
 		rangeSlots: pace.Range(), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
 		catalog: catalog{told: map[uint8][]wire.CatalogEntry{}}, chunks: newChunks(cfg), reads: newReads(),
+		queue: queue{byChunk: map[rowOf]*chunkRead{}}, scrub: scrub{askedAt: map[wire.Slot]int{}},
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)
 	c.fetcher, c.turns.peers[c.position].zone = retrieval.NewNearbyFetcher(cfg, nearby{c}), cfg.Zone
 	if c.shelf = shelfOf(cfg); c.shelf.archive != nil {
-		c.shelf.archive = counted{c.shelf.archive, c.metrics.archiveFailures}
+		c.shelf.archive.failures = c.metrics.archiveFailures
 	}
 	if err := c.shelf.requireArchive(); err != nil {
 		return nil, err
@@ -166,6 +171,7 @@ func (c *Core) Tick() {
 	c.passTime()
 	c.dropDrafts()
 	c.watchShelf()
+	c.reviewScrub()
 	c.reads.parts.tick()
 	if c.ticks%ticksPerSecond == 1 {
 		c.reviewBroken()
@@ -190,6 +196,7 @@ func (c *Core) EndTurn() {
 		c.startVouching()
 		c.startShelving()
 		c.startChecks()
+		c.startScrubbing()
 		c.startMending()
 		c.certify()
 	}

@@ -146,7 +146,7 @@ func TestOneNodeReadsAPackedSectionForAReader(t *testing.T) {
 	require.EqualValues(t, 2*len(r.batches), sum("packs_read_sections_total", r.nodes...)-before)
 }
 
-func TestANodeThatIsAskedReadsItsOwnParity(t *testing.T) {
+func TestAnAuditedNodeReadsItsOwnParity(t *testing.T) {
 	r := newRig(t, 5)
 	r.release(1, 1000)
 	r.Run(5 * time.Second) // until no draft is left to answer from
@@ -154,7 +154,7 @@ func TestANodeThatIsAskedReadsItsOwnParity(t *testing.T) {
 	name := stripesOf(n)[(b.slot-1)/rangeSlots]
 	sound := bytes.Clone(archiveOf(n).Files[name])
 	archiveOf(n).Files[name][130]++
-	r.gateway.Send(&wire.AskShards{Sections: []wire.SectionName{{Slot: b.slot, Batch: b.root, Chain: 1}}}, n.ID)
+	r.gateway.Send(&wire.AskShards{Sections: []wire.SectionName{{Slot: b.slot, Batch: b.root, Chain: 1}}, Audit: true}, n.ID)
 	require.True(t, r.RunUntil(2*time.Second, func() bool { return bytes.Equal(archiveOf(n).Files[name], sound) }))
 }
 

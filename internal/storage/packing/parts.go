@@ -12,7 +12,7 @@ const (
 	// The newest parts are kept up to keptPartBytes, each counting for partBytes more. A page of history then reads each frame once.
 	keptPartBytes, partBytes = 32 << 20, 1 << 10
 	loadsAtOnce              = 32
-	// All go once nothing was loaded for keptPartTicks, so that the next audit reads the stripes again.
+	// All go once nothing was loaded for keptPartTicks, which frees their memory.
 	keptPartTicks = 4 * ticksPerSecond
 )
 
@@ -125,12 +125,9 @@ func (all *parts) tick() {
 	}
 }
 
-// gathererOf is gather for a part, and also reads the node's own chunk of the row. An audit asks every node, and so has all stripes read.
+// gathererOf is gather for a part.
 func (c *Core) gathererOf(t *part) gatherer {
 	return func(p *wire.Pack, row int, wanted []uint8, done func([]pack.Checked)) {
-		if c.hasStripe(p) && !slices.Contains(wanted, c.position) && !c.held.unheld.Has(p.First) {
-			c.readChunk(p, pack.Address{Stripe: c.position, Row: row}, func(*pack.Checked, bool) {})
-		}
 		var g *gathering
 		g = c.gather(p, row, wanted, func(chunks []pack.Checked) {
 			if g.short != nil && (t.short == nil || len(g.short.unheard) < len(t.short.unheard)) {

@@ -62,7 +62,7 @@ func (c *Core) looseOf(slot wire.Slot) []wire.Pack {
 		wanted := unpacked.Without(spans.Of(0, before), spans.Of(before+folderSlots, math.MaxUint64))
 		var found []wire.Pack
 		var err error
-		c.cfg.Work(func() { found, err = c.shelf.list(wanted) }, func() {
+		c.cfg.Work(func() { found, _, err = c.shelf.list(wanted) }, func() {
 			for _, p := range found {
 				c.noteLoose(p)
 			}
@@ -75,14 +75,16 @@ func (c *Core) looseOf(slot wire.Slot) []wire.Pack {
 }
 
 // Striped finds the packs of some slots whose stripes the node has, with or without a certificate. A damaged stripe may still serve most rows.
-func (c *Core) Striped(slots spans.Set[wire.Slot], done func([]wire.Pack, error)) {
+// all is false if the archive may not be listed.
+func (c *Core) Striped(slots spans.Set[wire.Slot], done func(_ []wire.Pack, all bool, _ error)) {
 	var found []wire.Pack
+	var all bool
 	var err error
-	c.cfg.Work(func() { found, err = c.shelf.list(slots) }, func() {
+	c.cfg.Work(func() { found, all, err = c.shelf.list(slots) }, func() {
 		for _, p := range found {
 			c.noteLoose(p)
 		}
-		done(found, err)
+		done(found, all, err)
 	})
 }
 

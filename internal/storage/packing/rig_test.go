@@ -40,7 +40,8 @@ type rig struct {
 	fetcher *retrieval.Fetcher
 	hear    func(from wire.NodeID, m wire.Message) // or nil
 
-	rotten bool // the first storage node's index
+	rotten bool               // the first storage node's index
+	wrap   func(*node.Config) // that of each storage node that starts, or nil
 
 	head    wire.Slot
 	batches []*batch
@@ -94,6 +95,9 @@ func (r *rig) startStorage(cfg node.Config) (node.Core, error) {
 			store, err := open(name)
 			return rotting{store, &r.rotten}, err
 		}
+	}
+	if r.wrap != nil {
+		r.wrap(&cfg)
 	}
 	return storage.Start(cfg)
 }

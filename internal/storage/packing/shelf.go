@@ -32,24 +32,23 @@ const (
 	headerBytes = 128
 	// A folder has the packs that begin in folderSlots, which are about as many as one answer of a bucket lists.
 	folderSlots = 1 << 20
-	// readBackRows are read at a time.
-	readBackRows = 64
 	// archivedMark is a file on the disk, which is there before any stripe goes to the archive.
 	archivedMark = "stripes-are-archived"
 )
 
 // errDamaged says that a file was read, and is wrong.
-var errDamaged = errors.New("the stripe's file is damaged")
+var errDamaged damage
 
-func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pack.ErrFalseChunk)
-}
+type damage struct{}
+
+func (damage) Error() string        { return "the stripe's file is damaged" }
+func (damage) Is(target error) bool { return target == disklog.ErrCorrupt }
 
 // shelf is where a node keeps its stripes: its archive, or its disk if it has no archive that it may use. Its methods belong in a Work.
 type shelf struct {
 	fs      vfs.FS
 	dir     string
-	archive node.Archive // or nil
+	archive *archive // or nil
 	stripe  uint8
 	// archiveOnly passes over the disk.
 	archiveOnly bool
@@ -57,7 +56,11 @@ type shelf struct {
 
 func shelfOf(cfg node.Config) shelf {
 	_, position := cfg.Network.Position(cfg.Self.Index)
-	return shelf{fs: cfg.FS, dir: cfg.Dir, archive: cfg.Archiving.Archive, stripe: position}
+	s := shelf{fs: cfg.FS, dir: cfg.Dir, stripe: position}
+	if cfg.Archiving.Archive != nil {
+		s.archive = &archive{Archive: cfg.Archiving.Archive}
+	}
+	return s
 }
 
 // CheckShelf reads a little of a pack's stripe, for a node that is not running. Its error wraps disklog.ErrHollow if that is lost.
@@ -66,8 +69,8 @@ func CheckShelf(cfg node.Config, p *wire.Pack) error {
 	if s.stripe >= p.Coding.Shards {
 		return nil
 	}
-	err := s.check(p, 0)
-	if isDamage(err) {
+	err := s.read(sampleOf(p, 0))
+	if disklog.AnswerOf(err).IsLoss() {
 		return fmt.Errorf("%w: it lacks the stripe of slots %d to %d, which the backup counts on", disklog.ErrHollow, p.First, p.Last)
 	}
 	return err
@@ -100,6 +103,20 @@ func headerOf(p *wire.Pack) []byte {
 
 func (s shelf) onDisk(name string) string { return s.fs.PathJoin(s.dir, name) }
 
+// isArchived reports whether a file is looked for in the archive.
+func (s shelf) isArchived(name string) bool {
+	_, err := s.fs.Stat(s.onDisk(name))
+	return s.archiveOnly || (errors.Is(err, fs.ErrNotExist) && s.archive != nil)
+}
+
+// sync is node.Syncer's. A file gets its name only once its content is durable, and its folder is.
+func (s shelf) sync(name string) error {
+	if s.isArchived(name) {
+		return s.archive.Sync(name)
+	}
+	return durable.SyncDir(s.fs, s.onDisk(path.Dir(name)))
+}
+
 // get is node.Archive's.
 func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 	if s.archiveOnly {
@@ -130,7 +147,7 @@ func (s shelf) put(d *draft, toArchive bool, pace pace) error {
 	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
 	name, size := nameOf(&d.pack), headerBytes+d.size+int64(len(whole.tail))
 	content := io.NewSectionReader(paced{whole, pace}, 0, size)
-	if _, err := s.fs.Stat(s.onDisk(name)); errors.Is(err, fs.ErrNotExist) && toArchive && s.archive != nil {
+	if toArchive && s.isArchived(name) {
 		return s.upload(name, content)
 	}
 	if err := durable.MkdirAll(s.fs, s.onDisk(path.Dir(name)), 0o700); err != nil {
@@ -157,18 +174,18 @@ func (s shelf) upload(name string, content *io.SectionReader) error {
 	return s.archive.Put(name, content)
 }
 
-// anyOnDisk returns a pack whose stripe is on the disk, and sound. It returns nil if there is none.
-func (s shelf) anyOnDisk() (*wire.Pack, error) {
+// anyOnDisk returns a pack whose stripe is on the disk, and sound. It returns nil if there is none but of some slots.
+func (s shelf) anyOnDisk(but spans.Set[wire.Slot]) (*wire.Pack, error) {
 	folders, err := s.fs.List(s.onDisk(ShelfDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	s.archive = nil
 	for _, folder := range slices.Sorted(slices.Values(folders)) {
-		for p, err := range s.packsIn(path.Join(ShelfDir, folder), func(spans.Span[wire.Slot]) bool { return true }) {
+		for p, err := range s.packsIn(path.Join(ShelfDir, folder), func(slots spans.Span[wire.Slot]) bool { return !but.Overlaps(slots) }) {
 			if err != nil {
 				return nil, err
-			} else if s.readBack(&p, pace{}) == nil {
+			} else if s.readBack(&p) == nil {
 				return &p, nil
 			}
 		}
@@ -188,10 +205,10 @@ func (s shelf) move(p *wire.Pack) error {
 	if err != nil {
 		return err
 	}
-	if s.archiveOnly = true; s.readBack(p, pace{}) != nil {
+	if s.archiveOnly = true; s.readBack(p) != nil {
 		if err := s.upload(name, io.NewSectionReader(file, 0, info.Size())); err != nil {
 			return err
-		} else if err := s.readBack(p, pace{}); err != nil {
+		} else if err := s.readBack(p); err != nil {
 			return err
 		}
 	}
@@ -203,8 +220,11 @@ func leastFileBytes(p *wire.Pack) int64 {
 	return headerBytes + int64(pack.StripeBytes(p)) + int64(pack.Rows(p)*len(sig.Hash{}))
 }
 
-// probe reads one byte near a file's end.
+// probe reads one byte near a file's end, unless the archive shows without a read that the file is ready.
 func (s shelf) probe(p *wire.Pack) error {
+	if s.isArchived(nameOf(p)) && s.archive.Peek(nameOf(p)) >= leastFileBytes(p) {
+		return nil
+	}
 	data, err := s.get(nameOf(p), leastFileBytes(p)-1, 1)
 	if err == nil && len(data) == 0 {
 		return fmt.Errorf("%w: it is too short", errDamaged)
@@ -232,35 +252,19 @@ func (s shelf) chunks(p *wire.Pack, prover *pack.Prover, first, count int) (chun
 	for row := first; row < first+count && err == nil; row++ {
 		length := min(pack.ChunkLength(p, row), len(data))
 		var chunk pack.Checked
-		chunk, err = pack.CheckChunk(p, pack.Address{Stripe: s.stripe, Row: row}, prover.Chunk(row, data[:length]))
+		if chunk, err = pack.CheckChunk(p, pack.Address{Stripe: s.stripe, Row: row}, prover.Chunk(row, data[:length])); err != nil {
+			err = fmt.Errorf("%w: %w", errDamaged, err)
+		}
 		chunks, data = append(chunks, chunk), data[length:]
 	}
 	return chunks, err
 }
 
-// check reads the tree and one row. The tree comes last in the file, so that also finds one that was cut short.
-func (s shelf) check(p *wire.Pack, row int) error {
-	prover, err := s.prover(p)
-	if err == nil {
-		_, err = s.chunks(p, prover, row, 1)
-	}
-	return err
-}
-
-// readBack checks every byte of a file.
-func (s shelf) readBack(p *wire.Pack, pace pace) error {
-	header, err := s.get(nameOf(p), 0, headerBytes)
-	if err != nil {
-		return err
-	} else if !slices.Equal(header, headerOf(p)) {
-		return fmt.Errorf("%w: it begins with another pack", errDamaged)
-	}
-	prover, err := s.prover(p)
-	for row := 0; row < pack.Rows(p) && err == nil; row += readBackRows {
-		pace.wait(readBackTime, 0, min(readBackRows, pack.Rows(p)-row)*pack.ChunkBytes)
-		_, err = s.chunks(p, prover, row, min(readBackRows, pack.Rows(p)-row))
-	}
-	return err
+// readBack checks every byte of a file, and makes it durable.
+func (s shelf) readBack(p *wire.Pack) error {
+	r := wholeOf(p, pace{})
+	r.sync = true
+	return s.read(r)
 }
 
 // files lists a folder by name. It leaves out the archive's files if that may not be listed, and then fails with errors.ErrUnsupported.
@@ -286,11 +290,12 @@ func (s shelf) files(folder string) (map[string]node.ArchivedFile, error) {
 }
 
 // packsIn yields the packs of a folder's files whose slots are wanted, and ends with any error. It passes over a file whose header is damaged.
+// The disk's packs come before the error of an archive that may not be listed.
 func (s shelf) packsIn(folder string, wanted func(spans.Span[wire.Slot]) bool) iter.Seq2[wire.Pack, error] {
 	return func(yield func(wire.Pack, error) bool) {
-		files, err := s.files(folder)
-		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-			yield(wire.Pack{}, err)
+		files, unlisted := s.files(folder)
+		if unlisted != nil && !errors.Is(unlisted, errors.ErrUnsupported) {
+			yield(wire.Pack{}, unlisted)
 			return
 		}
 		for _, name := range slices.Sorted(maps.Keys(files)) {
@@ -299,7 +304,7 @@ func (s shelf) packsIn(folder string, wanted func(spans.Span[wire.Slot]) bool) i
 				continue
 			}
 			header, err := s.get(path.Join(folder, name), 0, headerBytes)
-			if err != nil && !isDamage(err) {
+			if disklog.AnswerOf(err) == disklog.Unavailable {
 				yield(p, err)
 				return
 			}
@@ -308,11 +313,15 @@ func (s shelf) packsIn(folder string, wanted func(spans.Span[wire.Slot]) bool) i
 				return
 			}
 		}
+		if unlisted != nil {
+			yield(wire.Pack{}, unlisted)
+		}
 	}
 }
 
-// list returns the packs on the shelf that have any of some slots. No range spans two folders.
-func (s shelf) list(slots spans.Set[wire.Slot]) (packs []wire.Pack, _ error) {
+// list returns the packs on the shelf that have any of some slots, and whether those are all. No range spans two folders.
+func (s shelf) list(slots spans.Set[wire.Slot]) (packs []wire.Pack, all bool, _ error) {
+	all = true
 	var folders []string
 	for _, span := range slots {
 		for slot := span.After + 1; slot <= span.Until; slot += folderSlots - (slot-1)%folderSlots {
@@ -321,13 +330,16 @@ func (s shelf) list(slots spans.Set[wire.Slot]) (packs []wire.Pack, _ error) {
 	}
 	for _, folder := range slices.Compact(folders) {
 		for p, err := range s.packsIn(folder, slots.Overlaps) {
-			if err != nil {
-				return nil, err
+			if errors.Is(err, errors.ErrUnsupported) {
+				all = false
+			} else if err != nil {
+				return nil, false, err
+			} else {
+				packs = append(packs, p)
 			}
-			packs = append(packs, p)
 		}
 	}
-	return packs, nil
+	return packs, all, nil
 }
 
 // framed is a file between two lists of bytes.

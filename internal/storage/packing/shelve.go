@@ -1,6 +1,7 @@
 package packing
 
 import (
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -38,6 +39,9 @@ func (c *Core) startShelving() {
 	}
 }
 
+// readBackTries without an answer end a store, so that one file holds up no other for long.
+const readBackTries = 8
+
 // shelve makes sure that the node's stripe of a pack can be read whole from where it is kept. If it cannot yet, fill gets it into a
 // draft, and done hears that it was written.
 func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(written bool, err error)) {
@@ -48,11 +52,14 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 		done(written, err)
 	}
 	var err error
-	c.cfg.LongWork(func() { err = c.shelf.readBack(p, pace{}) }, func() {
+	c.cfg.LongWork(func() { err = c.shelf.readBack(p) }, func() {
 		if err == nil {
 			end(false, nil)
 			return
 		}
+		// An archive may refuse to replace a file, as under a lock without versions. One on the disk hides it.
+		inTheWay := disklog.AnswerOf(err) == disklog.Wrong || (disklog.AnswerOf(err) == disklog.Unavailable && c.held.of(p) == unreadable)
+		mayHide := inTheWay && !c.host.Tight()
 		c.host.ClaimArchive(func(allowed bool, err error) {
 			if err != nil {
 				end(false, err)
@@ -62,16 +69,23 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 			fill(d, func(err error) {
 				c.cfg.LongWork(func() {
 					if err == nil {
-						err = c.shelf.put(d, allowed, pace)
-					}
-					if err == nil {
-						err = c.shelf.readBack(p, pace)
+						if err = c.shelf.put(d, allowed, pace); err != nil && allowed && mayHide {
+							err = c.shelf.put(d, false, pace)
+						}
 					}
 				}, func() {
-					if c.discard(d); err == nil {
-						c.metrics.shelved.Add(float64(pack.StripeBytes(p)))
+					if c.discard(d); err != nil {
+						end(false, err)
+						return
 					}
-					end(true, err)
+					back := wholeOf(p, pace)
+					back.mostTries = readBackTries
+					c.read(back, func(err error) {
+						if err == nil {
+							c.metrics.shelved.Add(float64(pack.StripeBytes(p)))
+						}
+						end(true, err)
+					})
 				})
 			})
 		})

@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"path"
 
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// The routine does not read all of the shelf, which would cost more than keeping it in a cold class. It has three parts:
+// Beside the slow round that reads all of the shelf (scrub.go), the routine has three parts:
 //
 //   - A probe of one byte shows an archive that is silent or emptied.
 //   - A round of the folders' lists shows each file that is missing, short or locked.
-//   - Samples show rot. If a hundredth of the chunks has it, the usual 512 a day find that within a day 99 times in 100. A lone
-//     rotten chunk may stay unfound until it is read, and costs only its own row one fault of the margin.
+//   - Samples show rot. If a hundredth of the chunks has it, the usual 512 a day find that within a day 99 times in 100.
 
 const (
 	probeTicks, silenceTicks = 5 * ticksPerSecond, 20 * ticksPerSecond
@@ -25,10 +25,13 @@ const (
 
 type watch struct {
 	probing, listing bool
-	unanswered       int       // ticks since a probe began, without an answer since
-	listFrom         wire.Slot // the first of the next step, or zero to begin anywhere
+	unanswered       int        // ticks since a probe began, without an answer since
+	witness          *wire.Pack // whose stripe was read last, or nil
+	listFrom         wire.Slot  // the first of the next step, or zero to begin anywhere
 	// moveAfter is the tick from which to look for a stripe on the disk that the archive could take.
 	moveAfter int
+	// unmoved are those that it has refused today, which must hold up no others.
+	unmoved spans.Set[wire.Slot]
 }
 
 func (w *watch) silent() bool { return w.unanswered > silenceTicks }
@@ -38,25 +41,28 @@ func (c *Core) watchShelf() {
 	if w.unanswered > 0 {
 		w.unanswered++
 	}
-	if c.ticks%probeTicks == 0 && !w.probing {
+	if (c.ticks%probeTicks == 0 || (w.unanswered > 0 && c.ticks%restTicks == 0)) && !w.probing {
 		c.probe()
 	}
 	samples := cmp.Or(c.cfg.Archiving.ScrubBytes, disklog.DefaultScrubBytes) / sampleBytes
-	if c.ticks%max(dayTicks/int(max(samples, 1)), 1) == 0 && c.held.checking < checksAtOnce {
-		c.anyHeld(func(p *wire.Pack) {
+	if c.ticks%max(dayTicks/int(max(samples, 1)), 1) == 0 {
+		c.anyPackOf(c.heldSlots(), func(p *wire.Pack) {
 			if p != nil {
-				c.check(p, anyRow, true, func() {})
+				c.sample(p, anyRow)
 				c.listFolder(cmp.Or(w.listFrom, p.First))
 			}
 		})
 	}
+	if c.ticks%dayTicks == 0 {
+		w.unmoved = nil
+	}
 	c.startMoving()
 }
 
-// anyHeld finds a pack whose stripe counts as held. Each slot is as likely as any other. done may get nil.
-func (c *Core) anyHeld(done func(*wire.Pack)) {
-	if held := c.catalog.striped(c.position).Without(c.held.unheld...); len(held) > 0 {
-		c.find(c.anyOf(held), done)
+// anyPackOf finds that of one of some slots. Each is as likely as any other. done may get nil.
+func (c *Core) anyPackOf(slots spans.Set[wire.Slot], done func(*wire.Pack)) {
+	if len(slots) > 0 {
+		c.find(c.anyOf(slots), done)
 	} else {
 		done(nil)
 	}
@@ -65,7 +71,7 @@ func (c *Core) anyHeld(done func(*wire.Pack)) {
 func (c *Core) probe() {
 	w := &c.watch
 	w.probing = true
-	c.anyHeld(func(p *wire.Pack) {
+	c.anyPackOf(c.catalog.striped(c.position).Without(c.held.lacking()...), func(p *wire.Pack) {
 		if p == nil {
 			w.probing, w.unanswered = false, 0
 			return
@@ -73,11 +79,17 @@ func (c *Core) probe() {
 		w.unanswered = max(w.unanswered, 1)
 		var err error
 		c.cfg.Work(func() { err = c.shelf.probe(p) }, func() {
-			if w.probing = false; err == nil || isDamage(err) {
+			switch w.probing = false; disklog.AnswerOf(err) {
+			case disklog.Sound:
+				w.unanswered, w.witness = 0, p
+			case disklog.Missing, disklog.Wrong:
 				w.unanswered = 0
-			}
-			if isDamage(err) {
 				c.doubt(p.First, anyRow)
+			case disklog.Unavailable:
+				if w.silent() {
+					c.failed("check", p.First, err)
+				}
+				c.sample(p, anyRow)
 			}
 		})
 	})
@@ -92,11 +104,19 @@ func (c *Core) listFolder(from wire.Slot) {
 	w.listing = true
 	c.entries(from-1, wire.MaxCatalogEntries, func(packs []wire.CatalogEntry) {
 		var files map[string]node.ArchivedFile
+		var locked *wire.Pack
+		pick := c.cfg.Rand().Int()
 		var err error
-		c.cfg.Work(func() { files, err = c.shelf.files(folder) }, func() {
+		c.cfg.Work(func() {
+			files, err = c.shelf.files(folder)
+			locked = c.shelf.anyLocked(packs, files, pick)
+		}, func() {
+			if locked != nil {
+				c.sample(locked, anyRow)
+			}
 			for i := 0; i < len(packs) && folderOf(packs[i].Pack.First) == folder; i++ {
 				p := &packs[i].Pack
-				if file := files[path.Base(nameOf(p))]; err == nil && c.hasStripe(p) && (file.Size < leastFileBytes(p) || file.Locked) {
+				if file := files[path.Base(nameOf(p))]; err == nil && c.hasStripe(p) && file.Size < leastFileBytes(p) {
 					c.doubt(p.First, anyRow)
 				}
 				from = p.Last + 1
@@ -108,7 +128,22 @@ func (c *Core) listFolder(from wire.Slot) {
 	})
 }
 
-// startMoving gives the archive a stripe that went to the disk while the node had none that it could use.
+// anyLocked picks a pack whose file is listed as locked, and returns it if a probe fails. A class may be listed so and answer all the same.
+// One that does not has every stripe checked, which finds the others.
+func (s shelf) anyLocked(packs []wire.CatalogEntry, files map[string]node.ArchivedFile, pick int) *wire.Pack {
+	var locked []*wire.Pack
+	for i := range packs {
+		if p := &packs[i].Pack; files[path.Base(nameOf(p))].Locked {
+			locked = append(locked, p)
+		}
+	}
+	if len(locked) == 0 || s.probe(locked[pick%len(locked)]) == nil {
+		return nil
+	}
+	return locked[pick%len(locked)]
+}
+
+// startMoving gives the archive a stripe that went to the disk while the node had none that would take it.
 func (c *Core) startMoving() {
 	w := &c.watch
 	if c.shelf.archive == nil || c.shelving || c.ticks < w.moveAfter {
@@ -125,7 +160,8 @@ func (c *Core) startMoving() {
 	}
 	var p *wire.Pack
 	var err error
-	c.cfg.Work(func() { p, err = c.shelf.anyOnDisk() }, func() {
+	unmoved := w.unmoved
+	c.cfg.Work(func() { p, err = c.shelf.anyOnDisk(unmoved) }, func() {
 		if p == nil {
 			end(false, err)
 			return
@@ -138,7 +174,9 @@ func (c *Core) startMoving() {
 			} else {
 				c.shelving = true
 				c.cfg.LongWork(func() { err = c.shelf.move(p) }, func() {
-					c.shelving, c.turns.due = false, true
+					if c.shelving, c.turns.due = false, true; err != nil {
+						w.unmoved = w.unmoved.With(p.Slots())
+					}
 					c.startShelving() // new packs come first
 					end(true, err)
 				})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -24,17 +25,24 @@ type Archive struct {
 	// BadByte is, for some files, an offset at which reads fail.
 	BadByte map[string]int
 
-	order map[string]int // in which the files were first put
+	order   map[string]int // in which the files were first put
+	refused float64
+	luck    *rand.Rand
 }
 
 // NewArchive returns an empty one, for one node.
 func NewArchive() *Archive { return &Archive{Files: map[string][]byte{}, order: map[string]int{}} }
 
+// Throttle has the archive refuse a share of its calls at random, as a bucket does with status 503.
+func (a *Archive) Throttle(share float64, luck *rand.Rand) { a.refused, a.luck = share, luck }
+
+func (a *Archive) refuses() bool { return a.Down || (a.refused > 0 && a.luck.Float64() < a.refused) }
+
 var errArchiveDown = errors.New("the archive is down")
 
 // Put implements node.Archive.
 func (a *Archive) Put(name string, data *io.SectionReader) error {
-	if a.Down {
+	if a.refuses() {
 		return errArchiveDown
 	}
 	file, err := io.ReadAll(data)
@@ -47,7 +55,7 @@ func (a *Archive) Put(name string, data *io.SectionReader) error {
 // Get implements node.Archive.
 func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 	file, found := a.Files[name]
-	if a.Gets++; a.Down {
+	if a.Gets++; a.refuses() {
 		return nil, errArchiveDown
 	} else if !found {
 		return nil, fs.ErrNotExist
@@ -67,7 +75,7 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 
 // Remove implements node.Remover.
 func (a *Archive) Remove(name string) error {
-	if a.Down {
+	if a.refuses() {
 		return errArchiveDown
 	}
 	delete(a.Files, name)
@@ -76,7 +84,7 @@ func (a *Archive) Remove(name string) error {
 
 // List implements node.Archive.
 func (a *Archive) List(prefix string) (files []node.ArchivedFile, err error) {
-	if a.Down {
+	if a.refuses() {
 		return nil, errArchiveDown
 	}
 	for name := range a.Files {

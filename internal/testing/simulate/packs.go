@@ -130,13 +130,19 @@ func (p *packing) ambush(*run, time.Duration) func() {
 	})
 }
 
-// failArchives has some refuse every call, return wrong bytes, or drop what they are given.
+// failArchives has some refuse every call, or calls at random, return wrong bytes, or drop what they are given.
 func (p *packing) failArchives(*run, time.Duration) func() {
-	way := p.Rand.IntN(3)
+	way := p.Rand.IntN(5)
 	set := func(on bool) func(*machine) {
 		return func(m *machine) {
-			if a := archiveOf(m); a != nil {
+			switch a := archiveOf(m); {
+			case a == nil:
+			case way < 3:
 				*[]*bool{&a.Down, &a.Lying, &a.Forgetful}[way] = on
+			case on:
+				a.Throttle(pick(p.run, 0.2, 0.6, 0.9), p.Rand)
+			default:
+				a.Throttle(0, nil)
 			}
 		}
 	}

@@ -63,12 +63,16 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 			if !k.isLost(name.Slot, b) {
 				continue
 			}
-			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, untold, slices.ContainsFunc(untold, s.isSilent))
-			if awaited {
+			debtors := slices.DeleteFunc(slices.Clone(s.n.Group(coding.Group).Nodes), func(id wire.NodeID) bool {
+				return !slices.Contains(lacking[name], id.Index)
+			})
+			unsaid := slices.DeleteFunc(slices.Clone(debtors), func(id wire.NodeID) bool { return !slices.Contains(s.unsaid, id) })
+			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, slices.Concat(untold, unsaid), slices.ContainsFunc(untold, s.isSilent))
+			if readers = append(readers, unsaid...); awaited {
 				k.addAll(name, coding)
 				continue
 			} else if len(readers) > 0 {
-				packed = append(packed, &packedBatch{b, name, readers, map[wire.ChainID]bool{}, map[wire.ChainID]error{}})
+				packed = append(packed, &packedBatch{b, name, readers, debtors, map[wire.ChainID]bool{}, map[wire.ChainID]error{}})
 			}
 			if len(holders)*dispersal.Kept(coding) < int(coding.Needed) {
 				continue
@@ -97,6 +101,7 @@ type packedBatch struct {
 	*wire.OrderedBatch
 	name    wire.LostBatch
 	readers []wire.NodeID
+	debtors []wire.NodeID // who have no shard, so any that they give is of a section that could be read
 	read    map[wire.ChainID]bool
 	unsure  map[wire.ChainID]error // why a reader could not tell
 }
@@ -117,10 +122,10 @@ func (s *search) readPacks(ctx context.Context, batches []*packedBatch, k stock)
 		}
 		for _, section := range s.askKept(ctx, id, sections, func(section wire.SectionName, answer wire.ShardAnswer) {
 			b := of[section]
-			if answer.Cause == wire.StoragePacked {
+			if answer.Cause == wire.StoragePacked || (answer.Cause == 0 && len(answer.Shards) > 0 && slices.Contains(b.debtors, id)) {
 				b.read[section.Chain] = true
 			} else if answer.Cause != wire.StorageUnreadable {
-				k.addKept(section, answer) // which it has rebuilt meanwhile
+				k.addKept(section, answer)
 			} else if err := s.checkGone(b.Header.Coding.Group, id, answer.Shards); err != nil {
 				b.unsure[section.Chain] = err
 			}

@@ -91,7 +91,8 @@ type search struct {
 	newest  wire.Slot
 	gone    []wire.NodeID
 	silent  map[wire.NodeID]bool
-	striped pack.Shelves // by the last answers
+	striped pack.Shelves  // by the last answers
+	unsaid  []wire.NodeID // whose last answers may have left out a stripe
 	chains  map[wire.ChainID]*ChainLoss
 	open    map[uint8]int // by storage group: the span that its next lost batches extend
 	read    wire.Slot     // the last slot that was taken
@@ -155,7 +156,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		asking.Go(func() { answers[i] = s.Debts(ctx, id, from) })
 	}
 	asking.Wait()
-	lacking, through, s.striped = debtors{}, s.newest, pack.Shelves{}
+	lacking, through, s.striped, s.unsaid = debtors{}, s.newest, pack.Shelves{}, nil
 	for i, id := range nodes {
 		answer, gone := answers[i], slices.Contains(s.gone, id)
 		if answer == nil {
@@ -169,7 +170,9 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		if answer.More {
 			through = min(through, max(answer.Through, from))
 		}
-		s.striped.Add(id, answer.Striped)
+		if s.striped.Add(id, answer.Striped); !answer.AllStriped && len(answer.Batches) > 0 {
+			s.unsaid = append(s.unsaid, id)
+		}
 		for _, b := range answer.Batches {
 			lacking[b] = append(lacking[b], id.Index)
 		}

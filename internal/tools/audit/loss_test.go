@@ -83,7 +83,7 @@ func (r *ruin) Debts(_ context.Context, node wire.NodeID, from wire.Slot) *wire.
 		return nil
 	}
 	group, position := r.n.Position(node.Index)
-	list := new(wire.Debts)
+	list := &wire.Debts{AllStriped: true}
 	for slot := from; int(slot) < len(r.slots) && !list.More; slot++ {
 		for _, b := range r.slots[slot].Slice.Batches {
 			if name := (wire.LostBatch{Slot: slot, Root: b.Root}); b.Header.Coding.Group == group && int(position) < r.lacking[name] {
