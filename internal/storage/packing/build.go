@@ -61,7 +61,7 @@ func (c *Core) startBuild() {
 	if b := c.building; b != nil {
 		at := slices.Index(c.turns.ranges, b.of)
 		needed := at >= 0 && !b.failed && b.lastLoss == c.cfg.Network.LastLoss() && (b.copies == nil || !b.copies.shelved)
-		if b.working || (needed && (due < 0 || at < due || (at == due && b.copies != nil))) {
+		if b.working || (needed && (due < 0 || at < due || (at == due && (b.copies != nil || !isOwn(b.of))))) {
 			return
 		} else if b.copies == nil {
 			b.of.built = false
