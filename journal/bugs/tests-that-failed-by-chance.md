@@ -9,3 +9,5 @@
 | `TestSameSeedSameRunOnLossyLinks` | It requires that one executor sent a report again, but left that to random loss. It failed at 5 seeds of 20 | The test also drops reports until that has happened. It passes at 25 seeds of 25 |
 
 The checks that run at idle priority had limits of 30 minutes, and one had taken 20. Those limits only tell a hang, so they are now near that of the whole run.
+
+The fixtures' tests have fixed ports, and took turns by a lock in the temporary folder. Two runs with different such folders answered for each other's nodes. They now take turns by a port.
