@@ -10,4 +10,4 @@
 
 **Options that lost.** A guardian that exits when it is unwell cannot veto what it still sees.
 
-**Tests.** `TestARequestThatGetsNoAnswerIsMadeAgain` and `TestNoErrorHasTheKeyInANodesURL` in `evm/port/ethereum`; `TestAGuardianSaysThatItsNodeStandsStill` and `TestAGuardianSaysThatItHasNoEther` in `evm/cmd/harborline-port`.
+**Tests.** `TestARequestThatGetsNoAnswerIsMadeAgain` and `TestNoErrorHasTheKeyInANodesURL` in `evm/port/ethereum`; `TestAGuardianThatHearsFromNeitherSideSaysSo` in `evm/port/watch`; `TestAGuardianSaysThatItsNodeStandsStill` and `TestAGuardianSaysThatItHasNoEther` in `evm/cmd/harborline-port`.
