@@ -202,7 +202,7 @@ func (c *Chain) run(it *item) {
 	case earlier != nil:
 		c.follow(it, earlier)
 	case host.meetsLaterCall(result.Err != nil):
-		c.refuse(it, strayed)
+		c.refuse(it, host.whyStrayed())
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		joined := false

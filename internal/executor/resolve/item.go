@@ -69,6 +69,7 @@ type item struct {
 	passedAsHolder bool      // it holds keys, and a later call of its sender has taken effect
 	passedInLine   bool      // a later call of its sender has gone ahead on the strength of its claims
 	squeezed       bool      // another call may have used the room in a counter that later calls of its sender left for it
+	missedLog      bool      // it is squeezed because its yes has missed the log
 	lent           uint64    // the room that later calls of its sender have used in counters that it needs
 	claimedIn      uint64    // the version of the application that made its last claims, plus one
 	forecasting    certainty

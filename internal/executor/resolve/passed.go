@@ -185,7 +185,16 @@ func (c *Chain) squeezeLine(it *item, keys map[string]bool) {
 func (c *Chain) loseRoom(it *item) {
 	if held := it.stage == voted && it.effect.reason.Cause == wire.Committed; held || it.isSqueezable() {
 		c.markSqueezed(it)
+		it.missedLog = it.missedLog || (held && !c.quirks().MisnamedMisses)
 	}
+}
+
+// whyStrayed is the reason for a run that meetsLaterCall.
+func (c *call) whyStrayed() wire.Reason {
+	if c.item.missedLog && c.result.Err != nil && (c.short != nil || c.full != nil) {
+		return reportMissed
+	}
+	return strayed
 }
 
 // markSqueezed takes a call out of every line that squeeze searches, so that it is marked only once.

@@ -239,8 +239,8 @@ func (it *item) codeProgress(c *codec.Coder) {
 	}
 }
 
-// lentMark comes before the room that an item has lent. No bool has this value.
-const lentMark = 126
+// lentMark comes before the room that an item has lent, and missedMark stands for missedLog. No bool has these values.
+const lentMark, missedMark = 126, 125
 
 func (it *item) codeSenderOrder(c *codec.Coder) {
 	hasLent := it.lent != 0
@@ -249,6 +249,7 @@ func (it *item) codeSenderOrder(c *codec.Coder) {
 			c.Fail("an item has a needless mark")
 		}
 	}
+	c.Mark(missedMark, &it.missedLog)
 	c.Bool(&it.passedAsHolder)
 	c.Bool(&it.passedInLine)
 	c.Bool(&it.squeezed)
