@@ -92,7 +92,10 @@ func eachRecord[T any, P record[T]](f Frame, plain []byte, visit func(P) bool) e
 	var last wire.Place
 	for first := true; len(plain) > 0; first = false {
 		r := P(new(T))
-		rest, err := codec.BorrowPrefix(plain, r)
+		rest, _, err := codec.DecodePrefixWithin(plain, codec.Func(func(c *codec.Coder) {
+			c.Borrow()
+			r.Code(c)
+		}), wire.MaxMessageMemory) // which no true record passes, since each has been in a message
 		if err != nil {
 			return fmt.Errorf("%w: a record of stream %d: %w", ErrUnsound, f.Chain, err)
 		}

@@ -106,6 +106,9 @@ func DecodeUntrusted(data []byte, v codec.Value) error {
 // six times their bytes, and a full registry up to 120 MiB. The few lists of tiny items, such as a chain's MaxOpenReads
 // refusals or MaxLineupChanges suspensions, fit in the least.
 func roomFor(data []byte) int {
-	const least, perByte, most = 8 << 20, 8, 128 << 20
-	return min(least+perByte*len(data), most)
+	const least, perByte = 8 << 20, 8
+	return min(least+perByte*len(data), MaxMessageMemory)
 }
+
+// MaxMessageMemory bounds the lists of any decoded message.
+const MaxMessageMemory = 128 << 20
