@@ -1,7 +1,7 @@
 # Decoded values own their bytes
 
 **Problem.** Every decoded byte string pointed into its input. That was safe only while each caller knew which fields a type had, and who would keep them. One new field, a withdrawal's header, [ended the log](bugs/withdrawals-alias-the-journal.md)
-and [let liars fill memory](bugs/padded-messages-keep-memory.md), in code that had not changed. Six other callers had each found the hazard, and made a copy of their own.
+and [let liars fill memory](bugs/padded-messages-keep-memory.md), in code that had not changed. Other callers had each found the hazard, and made a copy of their own.
 
 ## Options
 
@@ -24,3 +24,19 @@ Forgetting either costs a copy. Forgetting the old rule cost the log.
   More than 32 KiB needs a named budget. This found the executors' reads and tickets.
 
 Its first form sent all padded copies of one message, and missed the feeder, since a node takes only the first copy of a batch. It also blamed most messages wrongly, since the simulator's queue held on to events that had run.
+
+## Cost
+
+Go benchmarks before and after, alternately, three times each, on four cores of a machine that was heavily loaded. Times vary by 15% from run to run there, so the allocations say more.
+
+| benchmark | before | after | allocations |
+|---|---|---|---|
+| storage, a batch of 210 KB (`BenchmarkStore`) | 58 to 68 µs | 59 to 65 µs | 23, as before |
+| a gateway's decoding (`BenchmarkGatewayChecks`) | 170 to 191 µs | 181 to 213 µs | 2, as before |
+| an executor's decoding (`BenchmarkExecutorChecks`) | 223 to 259 µs | 218 to 236 µs | 4, as before |
+| sealing a block of 40 chains (`ledger.BenchmarkSeal`) | 92 to 99 µs | 103 to 111 µs | 199, as before |
+| a sequencer's loop in a slot at the peak (`BenchmarkSlot`) | 897 to 917 µs | 861 to 988 µs | 11,800 to 16,400, for the whole network |
+| a submission with its client (`BenchmarkStream`), no memo | 28 to 34 µs | 40 to 51 µs | 19 to 21 |
+| the same, 2,000 bytes | 47 to 67 µs | 55 to 56 µs | 20 to 23 |
+
+Shards and sections are copied no more often than before. A sequencer now copies each list of MACs, and weighs each certificate, share and proposal.

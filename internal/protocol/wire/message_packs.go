@@ -83,7 +83,7 @@ func (p *Packed) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (o *PackOffers) Code(c *codec.Coder) {
 	c.Bool(&o.Signs)
-	c.String(&o.Zone, MaxNameBytes)
+	codeZone(c, &o.Zone)
 	codec.List(c, &o.Offers, MaxPackOffers)
 	o.Lacks.Code(c)
 	o.Holds.Code(c)

@@ -207,7 +207,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	c.Bool(&f.Backfilling)
 	c.Bool(&f.Packed)
 	f.Migration.Code(c)
-	c.String(&f.Zone, MaxNameBytes)
+	codeZone(c, &f.Zone)
 	codec.Uint(c, &f.Knows)
 }
 
@@ -225,6 +225,7 @@ func (s *IndexedShard) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (s *Store) Code(c *codec.Coder) {
+	c.Borrow()
 	s.Header.Code(c)
 	codec.List(c, &s.Shards, 2*MaxChains)
 	codec.Optional(c, &s.Feed)

@@ -38,6 +38,13 @@ type PassedShards struct {
 // Unfed tells a gateway that an executor had to fetch one of its new sections from storage.
 type Unfed struct{}
 
+// codeZone holds a peer's zone to the rule for the setting, since others show it.
+func codeZone(c *codec.Coder, zone *string) {
+	if c.String(zone, MaxNameBytes); c.Decoding() && *zone != "" && !ValidZone(*zone) {
+		c.Fail("%q is not a zone's name", *zone)
+	}
+}
+
 // Code implements codec.Value.
 func (f *Feed) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Feeder)
