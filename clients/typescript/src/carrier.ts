@@ -112,9 +112,14 @@ export class Calls implements Carrier {
     private readonly rpc: Client<typeof GatewayService>,
   ) {}
 
-  follow(submission: Outgoing, _: boolean, { signal }: Life): () => Promise<Report> {
+  follow(submission: Outgoing, provisional: boolean, { signal }: Life): () => Promise<Report> {
     const reports = this.#reports(submission.encoded, submission.copies > 1, signal);
-    return async () => (await reports.next()).value;
+    return async () => {
+      for (;;) {
+        const { value } = await reports.next();
+        if (provisional || value.kind !== "provisional") return value;
+      }
+    };
   }
 
   async *#reports(submission: Uint8Array, resent: boolean, signal: AbortSignal): AsyncGenerator<Report, never> {

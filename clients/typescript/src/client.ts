@@ -56,8 +56,10 @@ import { type Member, Turn } from "./turn.js";
 import { rootsOf, statusOf } from "./unverified.js";
 import { findStart, Follower } from "./watch.js";
 
-/** A stage of a submission. The legs are not verified. */
-type News = { place: Place | undefined; legs?: ProvisionalLeg[]; outcome?: Outcome };
+/** A stage of a submission. The legs are not verified. Only an outcome can come without a place. */
+type News =
+  | { place: Place; legs: ProvisionalLeg[] | undefined; outcome?: undefined }
+  | { place: Place | undefined; legs?: undefined; outcome: Outcome };
 
 /**
  * Takes submissions to their final outcomes and reads chains, trusting only the genesis file. Its streams close when
@@ -146,9 +148,10 @@ export class Client {
   /** Sends a submission and returns once it is proven saved. If only an abort is proven first, it throws aborted. */
   async save(submission: Submission, options: SaveOptions = {}): Promise<Place> {
     const { signal, verifySaved = true } = options;
-    return this.#send(submission, { signal, verifySaved }, ({ place }) => {
-      if (!place) throw aborted();
-      return place;
+    return this.#send(submission, { signal, verifySaved }, ({ place, outcome }) => {
+      if (!outcome) return place;
+      if (!place && !outcome.committed) throw aborted();
+      return place ?? outcome.place;
     });
   }
 
@@ -437,6 +440,8 @@ export class Client {
     const isFirstCopy = sending.copies === 1;
     let coming: ReturnType<typeof next> | undefined;
     const peek = () => (coming ??= next());
+    let claimed: Place | undefined;
+    let legs: ProvisionalLeg[] | undefined;
     for (let saved: Place | undefined; ;) {
       const report = await peek();
       coming = undefined;
@@ -452,18 +457,23 @@ export class Client {
         if (outcome.committed) gateway.stopwatch.noteCommit(attempt.began);
         if (outcome.committed && isFirstCopy) this.#caller.slowness.noteCommit(gateway, sending);
         news = { place: placeOfAll(outcome, submission), outcome };
-      } else if (report.kind === "saved") {
-        if (saved) continue;
+      } else if (saved) {
+        if (report.kind === "saved") continue;
+        news = { place: saved, legs: report.legs };
+      } else {
+        // A provisional result breaks a proof off. So it is held, and the proof begins again.
+        if (report.kind === "saved") claimed = report.place;
+        else legs = report.legs;
+        const place = claimed;
+        if (!place) continue;
         const prove = (by: Attempt, more: () => unknown = () => new Promise(() => undefined)) =>
-          this.#endings.provesSaved(by, submission, report.place, more);
+          this.#endings.provesSaved(by, submission, place, more);
         const proveLater = () => this.#caller.call(sending.chains[0], {}, prove, { isExtra: true });
         // A liar could keep what it calls saved, and order it after a later call whose position does not keep it out.
         sending.noteClaim(verifySaved ? undefined : () => prove(attempt), proveLater);
         if (verifySaved && !(await prove(attempt, peek))) continue;
         if (verifySaved) sending.settle();
-        news = { place: (saved = report.place) };
-      } else {
-        news = { place: saved, legs: report.legs };
+        news = { place: (saved = place), legs };
       }
       const answer = attempt.callBack(() => hear(news));
       if (answer === undefined) continue;

@@ -167,6 +167,41 @@ test("a receipt is checked again once the log can be read, though no outcome com
   }
 });
 
+/** Gives a provisional result while the log cannot be read, which lasts 10 s. It never gives an outcome. */
+function provisionalFirst(s: Submission): fake.Methods {
+  const [log, until] = [logOf(s, { 100: { copy: "true" } }), performance.now() + 10_000];
+  return {
+    ...log,
+    ...savingAt(100n, s),
+    async *follow() {
+      yield { progress: { stage: Stage.SAVED, place: { slot: 100n } } };
+      yield { progress: { stage: Stage.PROVISIONAL, place: { slot: 100n }, provisional: [{ chain: "chain-1" }] } };
+      await new Promise(() => undefined);
+    },
+    fetch: (...args) =>
+      log.fetch && performance.now() > until ? log.fetch(...args) : Promise.reject(refusing("not_found")),
+  };
+}
+
+test("a provisional result that comes before the log can be read is no abort", async (t) => {
+  const [within, s] = [simulateTime(t), payment()];
+  assert.equal((await within(fake.dialAll([provisionalFirst(s)]).save(s), 20_000)).slot, 100);
+});
+
+test("such a result waits until the submission is proven saved", async (t) => {
+  const [within, s, told, control] = [simulateTime(t), payment(), [] as unknown[], new AbortController()];
+  const end = fake.dialAll([provisionalFirst(s)]).submit(s, {
+    signal: control.signal,
+    onSaved: ({ slot }) => told.push(slot),
+    onProvisional([leg]) {
+      told.push(leg?.chain);
+      control.abort();
+    },
+  });
+  await assert.rejects(within(end, 20_000), { name: "AbortError" });
+  assert.deepEqual(told, [100, "chain-1"]);
+});
+
 test("a call in another lane leaves only once the log bears out that the one before it is saved", async (t) => {
   const within = simulateTime(t);
   for (const slot of [90n, 100n]) {
