@@ -18,9 +18,10 @@ type door struct {
 	tell    func(open bool)
 	proxies []netip.Prefix // that are in front of it
 
-	mu      sync.Mutex
-	handler http.Handler  // nil while it is shut
-	opened  chan struct{} // is closed while it is open
+	mu       sync.Mutex
+	handler  http.Handler // nil while it is shut
+	presence *presence
+	opened   chan struct{} // is closed while it is open
 }
 
 func newDoor(tell func(open bool)) *door { return &door{tell: tell, opened: make(chan struct{})} }
@@ -31,7 +32,7 @@ var errBehind = jsonrpc.Errorf(jsonrpc.CodeLimit, "the server is catching up wit
 func (d *door) serve(ctx context.Context, p *presence, handler http.Handler) {
 	for p.await(ctx) {
 		d.mu.Lock()
-		d.handler = handler
+		d.handler, d.presence = handler, p
 		close(d.opened)
 		d.mu.Unlock()
 		d.tell(true)
@@ -43,9 +44,11 @@ func (d *door) serve(ctx context.Context, p *presence, handler http.Handler) {
 	}
 }
 
-// refusal is for the calls of sockets that were opened before the door shut.
+// refusal is for each call. Its socket may have been opened before the door shut, and after a pause of the process it may run first.
 func (d *door) refusal() error {
-	if handler, _ := d.state(); handler == nil {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.handler == nil || d.presence.lag() >= maxLag {
 		return errBehind
 	}
 	return nil

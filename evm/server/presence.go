@@ -16,6 +16,7 @@ const maxFirstLag, maxLag = 2 * time.Second, 15 * time.Second
 type presence struct {
 	newest func(context.Context) client.Slot
 	last   atomic.Pointer[progress]
+	proven atomic.Pointer[time.Time] // the follower lacks nothing from before it
 	moved  chan struct{}
 }
 
@@ -28,6 +29,7 @@ type progress struct {
 func newPresence(newest func(context.Context) client.Slot) *presence {
 	p := &presence{newest: newest, moved: make(chan struct{}, 1)}
 	p.last.Store(new(progress))
+	p.proven.Store(new(time.Time))
 	return p
 }
 
@@ -37,27 +39,37 @@ func (p *presence) note(span *client.Span) {
 	signal(p.moved)
 }
 
-// lap returns a time before which the follower lacks nothing, unless the context ends. It needs a recent span too, since a gateway
-// that is cut off names an old slot as the newest.
-func (p *presence) lap(ctx context.Context) time.Time {
+// since also counts a sleep of the machine, which the monotonic clock leaves out.
+func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
+
+// lag is the most that the follower can be behind.
+func (p *presence) lag() time.Duration { return since(*p.proven.Load()) }
+
+// lap renews the proof, unless the context ends. It needs a recent span too, since a gateway that is cut off names an old slot as
+// the newest.
+func (p *presence) lap(ctx context.Context) {
 	began := time.Now()
 	for goal := p.newest(ctx); ctx.Err() == nil; {
-		if last := p.last.Load(); last.until >= goal && time.Since(last.at) < maxLag/2 {
-			return began.Add(min(last.at.Sub(began), 0))
+		if last := p.last.Load(); last.until >= goal && since(last.at) < maxLag/2 {
+			if last.at.Before(began) {
+				began = last.at
+			}
+			p.proven.Store(&began)
+			return
 		}
 		select {
 		case <-p.moved:
 		case <-ctx.Done():
 		}
 	}
-	return time.Time{}
 }
 
 // await reports whether the follower has reached the present before the context has ended.
 func (p *presence) await(ctx context.Context) bool {
-	for outcomes := -1; time.Since(p.lap(ctx)) > maxFirstLag && ctx.Err() == nil; {
+	for outcomes := -1; ctx.Err() == nil; {
+		p.lap(ctx)
 		now := p.last.Load().outcomes
-		if now == outcomes { // so the lap was long only because the chain is quiet
+		if quiet := now == outcomes; p.lag() <= maxFirstLag || (quiet && p.lag() < maxLag) { // a quiet chain makes a lap long
 			break
 		}
 		outcomes = now
@@ -67,13 +79,13 @@ func (p *presence) await(ctx context.Context) bool {
 
 // keep returns once the follower is not known to be near the present.
 func (p *presence) keep(ctx context.Context) {
-	for proven := time.Now(); time.Since(proven) < maxLag; {
-		lapsing, cancel := context.WithDeadline(ctx, proven.Add(maxLag))
+	for p.lag() < maxLag && ctx.Err() == nil {
+		lapsing, cancel := context.WithTimeout(ctx, maxLag-p.lag())
 		select {
 		case <-time.After(maxFirstLag):
 		case <-lapsing.Done():
 		}
-		proven = p.lap(lapsing)
+		p.lap(lapsing)
 		cancel()
 	}
 }

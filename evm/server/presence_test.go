@@ -74,3 +74,18 @@ func TestAServerAnswersOnlyWhileItIsNearThePresent(t *testing.T) {
 		})
 	}
 }
+
+// After a pause of the whole process, requests may run before the door has seen the time. Here it sees nothing at all.
+func TestAnOpenDoorRefusesOnceItsProofIsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thawed := make(chan struct{})
+		defer close(thawed)
+		p, d := newPresence(func(context.Context) client.Slot { return 0 }), newDoor(func(bool) { <-thawed })
+		p.note(new(client.Span))
+		go d.serve(t.Context(), p, http.NotFoundHandler())
+		synctest.Wait()
+		require.NoError(t, d.refusal())
+		time.Sleep(maxLag)
+		require.ErrorIs(t, d.refusal(), errBehind)
+	})
+}
