@@ -311,3 +311,34 @@ func TestAHashOfATransactionThatWaitsPromisesNothingAtOtherServers(t *testing.T)
 		require.True(t, f.isMined(first))
 	})
 }
+
+func TestEveryReadThatNamesAReceiptsBlockWaitsForIt(t *testing.T) {
+	onFarm(t, 2, func(t *testing.T, f *farm) {
+		call := object{"to": notepads[0]}
+		for nonce, read := range []func(block quantity) (string, []any){
+			func(b quantity) (string, []any) { return "eth_getLogs", []any{object{"fromBlock": b}} },
+			func(b quantity) (string, []any) {
+				return "eth_getLogs", []any{object{"fromBlock": b, "toBlock": "finalized"}}
+			},
+			func(b quantity) (string, []any) { return "eth_getLogs", []any{object{"fromBlock": b, "toBlock": b}} },
+			func(b quantity) (string, []any) { return "eth_feeHistory", []any{quantity(1), b, []int{}} },
+			func(b quantity) (string, []any) { return "eth_getBalance", []any{testSender, b} },
+			func(b quantity) (string, []any) { return "eth_call", []any{call, b} },
+			func(b quantity) (string, []any) { return "eth_createAccessList", []any{call, b} },
+			func(b quantity) (string, []any) {
+				return "eth_simulateV1", []any{object{"blockStateCalls": []object{{}}}, b}
+			},
+			func(b quantity) (string, []any) { return "eth_getBlockTransactionCountByNumber", []any{b} },
+			func(b quantity) (string, []any) { return "debug_getRawBlock", []any{b} },
+			func(b quantity) (string, []any) { return "debug_traceCall", []any{call, b} },
+			func(b quantity) (string, []any) { return "debug_traceBlockByNumber", []any{b} },
+		} {
+			var receipt struct{ BlockNumber quantity }
+			require.NoError(t, f.call(0, &receipt, "eth_sendRawTransactionSync", payment(testKey, uint64(nonce), 1)))
+			method, args := read(receipt.BlockNumber)
+			var answer any
+			require.NoError(t, f.call(1, &answer, method, args...), method)
+			require.NotNil(t, answer, method)
+		}
+	})
+}

@@ -177,7 +177,7 @@ func (a logsAPI) GetLogs(ctx context.Context, q logQuery) (any, error) {
 			return nil, errUnknownBlock
 		}
 		from, to = b.number(), b.number()
-	case to > newest: // an answer would tell an indexer that those blocks have no logs
+	case max(from, to) > newest: // an answer would tell an indexer that those blocks have no logs
 		return nil, errBeyondHead
 	case from > to:
 		return nil, errRange
