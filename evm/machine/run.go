@@ -41,6 +41,8 @@ type Options struct {
 	Until  context.Context // if not nil, its end cuts the run short, with its error
 	Tracer *tracing.Hooks
 	Traced *types.Transaction // which a Tracer is shown
+	// OnSystemUse, if not nil, is called before the system contract uses an account, or one of its slots. No instruction shows a Tracer that.
+	OnSystemUse func(account common.Address, slot *common.Hash)
 
 	bundle bundle // of a leg's call
 	// reserve, if not nil, reports whether a counter has an amount, without reading it.
@@ -198,7 +200,7 @@ func (s *Setting) engine(o *Options) (e *engine) {
 	block.BaseFee.SetUint64(uint64(s.BaseFee))
 	e.evm.ChainConfig().ChainID.SetUint64(s.ChainID)
 	e.db.get, e.db.hooks, e.db.keepNonce = s.State, o.Tracer, o.bundle != nil
-	e.db.system.evm, e.db.system.setting, e.db.system.bundle = e.evm, s, o.bundle
+	e.db.system.evm, e.db.system.setting, e.db.system.bundle, e.db.system.onUse = e.evm, s, o.bundle, o.OnSystemUse
 	return e
 }
 

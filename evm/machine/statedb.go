@@ -28,6 +28,9 @@ type stateDB struct {
 	sender    *account
 	prepaid   prepayment
 	begun     bool // the gas has been bought
+	ended     bool // only a tracer still asks
+	// onUse is Options.OnSystemUse while the system contract runs.
+	onUse func(common.Address, *common.Hash)
 
 	accounts    map[common.Address]*account
 	slots       map[slotID]*word
@@ -110,12 +113,23 @@ func (s *stateDB) reset() bool {
 	clear(s.transient)
 	clear(s.codes)
 	s.get, s.system, s.logs, s.refund = nil, system{db: s}, nil, 0
-	s.sender, s.prepaid, s.begun = nil, prepayment{}, false
+	s.sender, s.prepaid, s.begun, s.ended = nil, prepayment{}, false, false
 	s.loaded, s.journal, s.marks = s.loaded[:0], s.journal[:0], s.marks[:0]
 	return true
 }
 
+// tellUse does not tell of what the listener itself reads.
+func (s *stateDB) tellUse(a common.Address, slot *common.Hash) {
+	tell := s.onUse
+	s.onUse = nil
+	tell(a, slot)
+	s.onUse = tell
+}
+
 func (s *stateDB) account(a common.Address) *account {
+	if s.onUse != nil {
+		s.tellUse(a, nil)
+	}
 	acc := s.accounts[a]
 	if acc == nil {
 		acc = roomAt(s.accountRoom[:], len(s.accounts))
@@ -156,6 +170,9 @@ func (s *stateDB) slot(a common.Address, slot common.Hash) *word {
 }
 
 func (s *stateDB) loadedSlot(a common.Address, slot common.Hash) *word {
+	if s.onUse != nil {
+		s.tellUse(a, new(slot))
+	}
 	w := s.slot(a, slot)
 	if w.key == "" {
 		s.load(w, s.account(a), record.SlotKey(a, slot))
@@ -178,7 +195,8 @@ func (s *stateDB) raise(flag *bool) {
 
 // writes ends the run.
 func (s *stateDB) writes() []record.Write {
-	changed := 0
+	s.ended = true
+	changed, newCodes := 0, map[common.Hash]bool{}
 	for _, w := range s.loaded {
 		if w.owner.destroyed { // since EIP-6780 only a new contract can be, so all its slots are in this list
 			w.now = common.Hash{}
@@ -202,9 +220,9 @@ func (s *stateDB) writes() []record.Write {
 			values = append(values, now)
 			write.Value = common.TrimLeftZeroes(values[len(values)-1][:])
 		}
-		if code := s.codes[w.now]; w == &w.owner.codeHash && code != nil && s.get(record.CodeKey(w.now)) == nil {
+		if code := s.codes[w.now]; w == &w.owner.codeHash && code != nil && !newCodes[w.now] && s.get(record.CodeKey(w.now)) == nil {
 			writes = append(writes, record.Write{Key: record.CodeKey(w.now), Value: code})
-			delete(s.codes, w.now)
+			newCodes[w.now] = true
 		}
 		writes = append(writes, write)
 	}
@@ -319,7 +337,7 @@ func (s *stateDB) SetTransientState(a common.Address, slot, value common.Hash) {
 
 func (s *stateDB) Exist(a common.Address) bool {
 	acc := s.account(a)
-	return acc.created || acc.destroyed || !s.Empty(a)
+	return (!s.ended && (acc.created || acc.destroyed)) || !s.Empty(a)
 }
 
 func (s *stateDB) Empty(a common.Address) bool {

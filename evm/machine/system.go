@@ -26,6 +26,7 @@ type system struct {
 	db      *stateDB
 	setting *Setting
 	bundle  bundle // nil in a transaction
+	onUse   func(common.Address, *common.Hash)
 
 	// An EVM frame can revert, and nothing that is done to a bundle can. So acts are carried out only after the run.
 	acts, reverted []act
@@ -122,6 +123,8 @@ func (y *system) RequiredGas(input []byte) uint64 {
 }
 
 func (y *system) Run(input []byte) ([]byte, error) {
+	y.db.onUse = y.onUse
+	defer func() { y.db.onUse = nil }()
 	output, err := y.call(splitInput(input))
 	if err != nil {
 		return revertData("harborline: " + err.Error()), vm.ErrExecutionReverted

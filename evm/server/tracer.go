@@ -77,8 +77,12 @@ func (c traceConfig) trace(
 	} else if c.listsCode() {
 		hooks.OnTxStart = watch.countCode
 	}
+	options := machine.Options{Until: ctx, Tracer: hooks}
+	if c.Tracer == "prestateTracer" {
+		options.OnSystemUse = watch.showUse
+	}
 	var result json.RawMessage
-	if err = run(machine.Options{Until: ctx, Tracer: hooks}); err == nil && watch.bytes <= maxTraceBytes {
+	if err = run(options); err == nil && watch.bytes <= maxTraceBytes {
 		result, err = tracer.GetResult()
 	}
 	if max(watch.bytes, len(result)) > maxTraceBytes {
@@ -138,6 +142,27 @@ func (c *codeCounter) GetCode(address common.Address) []byte {
 	}
 	return code
 }
+
+// showUse has a tracer look up an account or a slot, by the instruction that would read it.
+func (w *traceWatch) showUse(account common.Address, slot *common.Hash) {
+	show := func(op vm.OpCode, operand []byte) {
+		scope := oneOperand{account: account, operand: *new(uint256.Int).SetBytes(operand)}
+		w.inner.EmitOpcode(0, byte(op), tracing.Gas{}, tracing.Gas{}, scope, nil, 0, nil)
+	}
+	if show(vm.BALANCE, account[:]); slot != nil {
+		show(vm.SLOAD, slot[:])
+	}
+}
+
+// oneOperand is as much of a frame as the prestateTracer asks of those instructions.
+type oneOperand struct {
+	tracing.OpContext
+	account common.Address
+	operand uint256.Int
+}
+
+func (o oneOperand) Address() common.Address  { return o.account }
+func (o oneOperand) StackData() []uint256.Int { return []uint256.Int{o.operand} }
 
 // emptyInput shows an offset and a size of zero as an instruction's operands.
 type emptyInput struct{ tracing.OpContext }
