@@ -1,4 +1,5 @@
-# Six archives lack their stripes for a while, so storage saves that pack's slots as shards again. Then those stripes are lost for good.
+# Six archives lack their stripes for a while, so storage saves that pack's slots as shards again. One node is away meanwhile, so the pack
+# lacks its margin, and does not count again. Then those six stripes are lost for good.
 # All nodes make new indexes, and one starts late. Right: none deletes the shards, which are the only copy. CONTROL=1 keeps the indexes.
 make_net 4 12; new_archive $STORAGE; boot
 MEMO=4000 pay 50 2 record; release_shards
@@ -6,10 +7,10 @@ oldest=$(find archives/storage-{0..5}-* -name '0000000000000001-*.stripe')
 stop TERM storage-{0..5}; tar -cf stripes.tar --remove-files $oldest; start storage-{0..5}
 broken() { local n; for n in $STORAGE; do (($(metric "$n" storage_lost_batches) + $(metric "$n" storage_missed_batches))) || return 1; done; }
 within 120 broken || die "the pack does not count as broken"
-stop TERM storage-{0..5}; tar -xf stripes.tar; start storage-{0..5}
-has_shards() { local n; for n in $STORAGE; do [ "$(metric "$n" storage_repaired_batches_total)" -gt 0 ] || return 1; done; ready 0 $STORAGE; }
-within 120 has_shards || die "the shards were not saved again: $(unready $STORAGE)"
-stop TERM $STORAGE $GATEWAYS; rm $oldest; [ -n "$CONTROL" ] || rm -r net/nodes/storage-*/data/index
+stop TERM storage-{0..5} storage-11; PRESENT=$(echo storage-{0..10}); tar -xf stripes.tar; start storage-{0..5}
+has_shards() { local n; for n in $PRESENT; do [ "$(metric "$n" storage_repaired_batches_total)" -gt 0 ] || return 1; done; ready 0 $PRESENT; }
+within 120 has_shards || die "the shards were not saved again: $(unready $PRESENT)"
+stop TERM $PRESENT $GATEWAYS; rm $oldest; [ -n "$CONTROL" ] || rm -r net/nodes/storage-*/data/index
 start storage-{1..11} $GATEWAYS; sleep 20; start storage-0
 ready 120 $STORAGE || wrong "not ready: $(unready $STORAGE): $("$H" loss show 2>&1 | brief)"
 [ $FAILS != 0 ] || payer check record > said || wrong "$(brief 300 < said)"
