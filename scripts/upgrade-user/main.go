@@ -229,8 +229,7 @@ func (u *user) verify() {
 	u.checkNotes(notes, sent, outcomes)
 	u.checkBalances(sent, outcomes)
 
-	amendments := u.Network().Amendments()
-	switched, open := amendments[len(amendments)-1].Slot, map[string]int{}
+	switched, open := u.switchTo6(), map[string]int{}
 	for _, o := range outcomes {
 		if o.Place.Slot < switched && o.Slot > switched {
 			open[o.Cause.String()]++
@@ -239,6 +238,17 @@ func (u *user) verify() {
 	if len(open) > 0 {
 		fmt.Printf("Bundles were open when slot %d switched the rules, and ended so: %v.\n", switched, open)
 	}
+}
+
+// switchTo6 returns the slot of the switch that ends an outage. It goes by JSON, since the first releases' changes lack the field.
+func (u *user) switchTo6() client.Slot {
+	for _, a := range u.Network().Amendments() {
+		var change struct{ Rules int }
+		if must(0, json.Unmarshal(must(json.Marshal(a.Change)), &change)); change.Rules == 6 {
+			return a.Slot
+		}
+	}
+	return 0
 }
 
 // fetchBatches returns the submissions, as bytes, of each batch in which one was said to be saved.
