@@ -39,7 +39,7 @@ func Prune(cfg node.Config, readable wire.Slot, remove bool) (found Pruned, err 
 			p.owed() > 0 || p.marks != (marks{}) {
 			return ErrUnsettled
 		}
-		err := x.prune(cfg, p.releasable(spans.Set[wire.Slot]{}.With(slots{Until: readable})), remove, &found)
+		err := x.prune(cfg, p.deletion(spans.Set[wire.Slot]{}.With(slots{Until: readable})), remove, &found)
 		opened = true
 		if indexDamaged(err) {
 			return fmt.Errorf("%w: %s", ErrUnsettled, err.Error())
@@ -52,8 +52,8 @@ func Prune(cfg node.Config, readable wire.Slot, remove bool) (found Pruned, err 
 	return found, err
 }
 
-func (x *index) prune(cfg node.Config, releasable spans.Set[wire.Slot], remove bool, found *Pruned) error {
-	needed, neededPages, err := x.neededSegments(releasable)
+func (x *index) prune(cfg node.Config, rule deletion, remove bool, found *Pruned) error {
+	needed, neededPages, err := x.neededSegments(rule)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (x *index) prune(cfg node.Config, releasable spans.Set[wire.Slot], remove b
 	defer pages.Close()
 	if !remove {
 		return nil
-	} else if err := x.forgetArchived(releasable, shards.segments); err != nil {
+	} else if err := x.forgetArchived(rule, shards.segments); err != nil {
 		return err
 	}
 	for _, files := range []covered{pages, shards} {
@@ -107,23 +107,17 @@ func findCovered(cfg node.Config, name string, needed map[disklog.Segment]bool, 
 	return c, nil
 }
 
-func within(set spans.Set[wire.Slot], s slots) bool {
-	return len(spans.Set[wire.Slot]{s}.Without(set...)) == 0
-}
-
-// neededSegments returns those of the shards and of the pages that have anything but releasable slots. An unclaimed record may be of
-// any slot that the node has not read.
-func (x *index) neededSegments(releasable spans.Set[wire.Slot]) (shards, pages map[disklog.Segment]bool, _ error) {
+// neededSegments returns those of the shards and of the pages that have anything which must stay.
+func (x *index) neededSegments(rule deletion) (shards, pages map[disklog.Segment]bool, _ error) {
 	shards, pages = map[disklog.Segment]bool{}, map[disklog.Segment]bool{}
-	undecided := len(x.checkpoint.unread(releasable)) > 0
 	err := scan(x, []byte{batchKeys}, batchKeys, func(_ []byte, l location) bool {
-		if (l.Slot == 0 && undecided) || (l.Slot != 0 && !releasable.Has(l.Slot)) {
+		if !rule.fateOf(l.At, l, anySlot).goes() {
 			shards[l.At.Segment()] = true
 		}
 		return true
 	})
 	return shards, pages, errors.Join(err, x.scanPages(0, func(r pageRef) bool {
-		if !within(releasable, r.Slots) {
+		if !rule.covers(r.Slots) {
 			pages[r.Record.From.Segment()] = true
 			for _, in := range r.Segments {
 				for segment := in.After; segment < in.Until; segment++ {
@@ -136,13 +130,13 @@ func (x *index) neededSegments(releasable spans.Set[wire.Slot]) (shards, pages m
 }
 
 // forgetArchived drops the releasable pages, and all that points into some segments. It is durable when it returns.
-func (x *index) forgetArchived(releasable spans.Set[wire.Slot], segments []disklog.Segment) error {
+func (x *index) forgetArchived(rule deletion, segments []disklog.Segment) error {
 	goes := func(segment disklog.Segment) bool {
 		_, found := slices.BinarySearch(segments, segment)
 		return found
 	}
 	err := changeAll(x, pageKeys, pageKeys, func(u *update, key []byte, r pageRef) bool {
-		if !within(releasable, r.Slots) {
+		if !rule.covers(r.Slots) {
 			return false
 		}
 		u.writes.Delete(slices.Clone(key))

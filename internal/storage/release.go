@@ -11,13 +11,60 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// Shards leave a node in one way: release deletes a segment that skim or compact has gone through. Each of its records has been copied, unless
-//
-//   - the index has another record of its batch;
-//   - the slot that ordered it is releasable; or
-//   - no slot is known to have ordered it, and each that could has been read, or is releasable.
-//
-// The rest of this file only chooses when. Shards leave an archive only if its operator asks, by the same rule (prune.go).
+// Shards leave a node in one way: release deletes a segment that skim or compact has gone through. They leave an archive only if its
+// operator asks (prune.go). All three ask deletion.fateOf about each record. The rest of this file only chooses when.
+
+// fate says whether a record may be deleted, and why.
+type fate uint8
+
+const (
+	fateNeeded    fate = iota // a slot has ordered it, and no pack stands in for it
+	fateUndecided             // a slot that the node has not read may have ordered it
+	fateSpare                 // the index has another record of its batch, or has found that no slot has ordered it
+	fatePacked                // the slot that ordered it is releasable
+	fateUnordered             // each slot that could order it has been read, or is releasable
+)
+
+func (f fate) goes() bool { return f >= fateSpare }
+
+// deletion is what a node knows at one moment of the shards that may go.
+type deletion struct{ releasable, unread spans.Set[wire.Slot] }
+
+func (p *checkpoint) deletion(readable spans.Set[wire.Slot]) deletion {
+	releasable := p.releasable(readable)
+	return deletion{releasable, p.unread(releasable)}
+}
+
+// anySlot could have ordered a record whose label has not been read.
+var anySlot = slots{Until: math.MaxUint64}
+
+// fateOf is given a record's position, what the index has of its batch, and the slots that could order that.
+func (d deletion) fateOf(at disklog.Position, held location, mayOrder slots) fate {
+	switch {
+	case held.At != at:
+		return fateSpare
+	case held.Slot == 0:
+		return d.fateOfUnclaimed(mayOrder)
+	case d.covers(slots{After: held.Slot - 1, Until: held.Slot}):
+		return fatePacked
+	}
+	return fateNeeded
+}
+
+func (d deletion) fateOfUnclaimed(mayOrder slots) fate {
+	if d.unread.Overlaps(mayOrder) {
+		return fateUndecided
+	}
+	return fateUnordered
+}
+
+// covers reports whether every record that some slots have ordered may go.
+func (d deletion) covers(ordering slots) bool { return within(d.releasable, ordering) }
+
+// within is asked about each record, so it allocates nothing. The spans of a set never touch.
+func within(set spans.Set[wire.Slot], s slots) bool {
+	return s.Empty() || slices.ContainsFunc(set, func(in slots) bool { return in.After <= s.After && s.Until <= in.Until })
+}
 
 // releasable has the slots of ordered packs, as far as the node has held its own stripes, and enough members hold theirs now.
 func (p *checkpoint) releasable(readable spans.Set[wire.Slot]) spans.Set[wire.Slot] {
@@ -80,11 +127,11 @@ func (n *Node) skim() {
 	if u.skimming = !n.books.broken; !u.skimming {
 		return
 	}
-	segments, releasable := u.wasteful, n.books.checkpoint.releasable(n.packs.Readable())
+	segments, rule := u.wasteful, n.books.checkpoint.deletion(n.packs.Readable())
 	released, mixed := make([][]archived, len(segments)), make([]bool, len(segments))
 	n.readIndex(func(x *index) error {
 		return scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
-			if i, found := slices.BinarySearch(segments, l.At.Segment()); found && l.Slot != 0 && releasable.Has(l.Slot) {
+			if i, found := slices.BinarySearch(segments, l.At.Segment()); found && rule.fateOf(l.At, l, anySlot) == fatePacked {
 				released[i] = append(released[i], archived{root: sig.Hash(key[1:]), at: l.At})
 			} else if found {
 				mixed[i] = true

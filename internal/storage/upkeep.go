@@ -179,17 +179,19 @@ func (n *Node) compact() {
 	var records [][]byte
 	var unclaimed []slots // for each such record, those that could order it
 	var released []archived
-	life, releasable := windowLives*n.cfg.Network.Params.BatchLife, n.books.checkpoint.releasable(n.packs.Readable())
+	life, rule := windowLives*n.cfg.Network.Params.BatchLife, n.books.checkpoint.deletion(n.packs.Readable())
 	n.takeStep(s, func(e disklog.Entry, old label) error {
 		held, err := n.index.locate(old.Root)
-		if last := max(old.LastSlot, old.Slot); held.At == e.At && held.Slot == 0 {
-			unclaimed = append(unclaimed, slots{After: last - min(last, life+1), Until: last})
-		}
-		goes := held.At == e.At && releasable.Has(held.Slot)
-		if goes {
+		last := max(old.LastSlot, old.Slot)
+		mayOrder := slots{After: last - min(last, life+1), Until: last}
+		found := rule.fateOf(e.At, held, mayOrder)
+		switch found {
+		case fateUndecided, fateUnordered:
+			unclaimed = append(unclaimed, mayOrder)
+		case fatePacked:
 			released = append(released, archived{root: old.Root, at: e.At})
 		}
-		if held.At != e.At || held.Slot == 0 || goes {
+		if found != fateNeeded {
 			s.budget += len(e.Data)
 			return err
 		}
@@ -197,7 +199,9 @@ func (n *Node) compact() {
 		copies, records = append(copies, b), append(records, relabel(e.Data, &b.label))
 		return nil
 	}, func() {
-		if at := slices.IndexFunc(unclaimed, n.books.checkpoint.unread(releasable).Overlaps); at >= 0 {
+		rule.unread = n.books.checkpoint.unread(rule.releasable) // a gap may have opened meanwhile
+		stays := func(mayOrder slots) bool { return !rule.fateOfUnclaimed(mayOrder).goes() }
+		if at := slices.IndexFunc(unclaimed, stays); at >= 0 {
 			n.nextCompaction()
 			n.books.changes = append(n.books.changes, change{apply: func(u *update) { u.undecided[segment] = unclaimed[at] }})
 			return

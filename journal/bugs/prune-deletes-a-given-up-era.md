@@ -8,6 +8,9 @@
 
 **Fix.** Every file of an era that has lost slots stays. Telling its files apart would mean reading them all, with the node stopped.
 
+Skimming, compacting and pruning each had their own copy of the rule on what may go. They now ask `deletion.fateOf`, which also says why.
+A second pass over the index just before each segment's deletion lost: it would repeat the same question on the same facts, within the round that live batches wait for.
+
 **Tests.** `TestPruningKeepsTheShardsOfSlotsThatARecoveryHasGivenUp`. `TestEveryReleasesHistoryCanBePacked` prunes again, and checks that the command deletes nothing while the node's peers are down. That guard had lost its only test.
 
 **Cost.** Shards from before such a recovery stay in the archive, also where packs cover them.
