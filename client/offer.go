@@ -40,10 +40,29 @@ func (s *Submission) offerOf(signer PublicKey, legs legSet) order.Offer {
 	return o
 }
 
-// needs returns what the open clients' lines ask of some legs. Only the client that has last had the submission counts, if there is one.
-// The caller holds no lock.
-func (s *Submission) needs(legs legSet, withOwnLanes bool) (needs [MaxLegs]order.Need) {
-	life, only := order.LifeOf(&s.body.Header), s.lastClient.Load()
+// likelyClient returns the one that has last had the submission, or else the only one for whose Network value it was built, or nil.
+// It is contested if several have that value.
+func (s *Submission) likelyClient() (only *dispatcher, contested bool) {
+	if only = s.lastClient.Load(); only != nil {
+		return only, false
+	}
+	for key := range dispatchers.Range {
+		if d := key.(*dispatcher); d.network == s.network {
+			if only != nil {
+				return nil, true
+			}
+			only = d
+		}
+	}
+	return only, false
+}
+
+// name tells a client from the others of its process.
+func (d *dispatcher) name() uint64 { return d.lane.first.Lane }
+
+// needs returns what the open clients' lines ask of some legs. If it is given a client, only that counts. The caller holds no lock.
+func (s *Submission) needs(only *dispatcher, legs legSet, byKey bool) (needs [MaxLegs]order.Need) {
+	life := order.LifeOf(&s.body.Header)
 	dispatchers.Range(func(key, _ any) bool {
 		d := key.(*dispatcher)
 		if d.network.ID != s.network.ID || (only != nil && d != only) {
@@ -53,12 +72,12 @@ func (s *Submission) needs(legs legSet, withOwnLanes bool) (needs [MaxLegs]order
 		defer d.mu.Unlock()
 		d.expire()
 		for i, key := range s.lineKeys {
-			if legs&(1<<i) == 0 {
+			if legs&(1<<i) == 0 || (byKey && d.book.InDoubt(key)) {
 				continue
 			}
 			if need := d.book.Need(key, life); !d.lane.has(need.At) {
 				needs[i] = needs[i].And(need)
-			} else if withOwnLanes { // the signer may have a higher number on another chain
+			} else if !byKey { // the signer may have a higher number on another chain
 				needs[i] = needs[i].And(need).And(order.Need{At: d.lane.last()})
 			}
 		}
@@ -73,7 +92,8 @@ func (s *Submission) offer(signer PublicKey, legs legSet, byKey bool) (order.Pos
 	if s.checkLife() != nil { // no client sends it, so later numbers need not outlast it
 		return order.Position(NewLane().Next()), legs
 	}
-	needs := s.needs(legs, !byKey)
+	likely, contested := s.likelyClient()
+	needs := s.needs(likely, legs, byKey)
 	var all order.Need
 	for _, need := range needs {
 		all = all.And(need)
@@ -83,9 +103,15 @@ func (s *Submission) offer(signer PublicKey, legs legSet, byKey bool) (order.Pos
 			legs &^= 1 << i
 		}
 	}
+	offer := s.offerOf(signer, legs)
+	if likely != nil {
+		offer.Client = likely.name()
+	} else if contested && !all.Bound { // a higher number could overtake the calls of one that does not get it
+		all = order.Need{}
+	}
 	shelf := lockOffers(signer)
 	defer shelf.Unlock()
-	return shelf.Take(s.offerOf(signer, legs), all, NewLane().Lane, surelyPast(s.network)), legs
+	return shelf.Take(offer, all, NewLane().Lane, surelyPast(s.network)), legs
 }
 
 // chosen makes a position that the program has chosen lasting, if an earlier one of its lane may outlive it.
@@ -93,7 +119,7 @@ func (s *Submission) chosen(signer PublicKey, at order.Position) order.Position 
 	if at.Lane == 0 || s.checkLife() != nil {
 		return at
 	}
-	for _, need := range s.needs(s.legsOf(signer), true) {
+	for _, need := range s.needs(s.lastClient.Load(), s.legsOf(signer), false) {
 		if need.At.Lane == at.Lane && need.At == need.At.Lasting() {
 			at = at.Lasting()
 		}
@@ -142,7 +168,7 @@ func (d *dispatcher) noteTaken(c *sending) {
 		if leg := &c.Legs[i]; leg.Way != order.Unordered && leg.At.Lane != 0 {
 			d.lane.skipTo(leg.At)
 			shelf := lockOffers(leg.Signer)
-			shelf.Sent(leg.LineKey, c.ID, leg.At, c.Expiry, d.lane.has(leg.At), func() wire.Time { return surelyPast(d.network) })
+			shelf.Sent(d.name(), leg.LineKey, c.ID, leg.At, c.Expiry, d.lane.has(leg.At), func() wire.Time { return surelyPast(d.network) })
 			shelf.Unlock()
 		}
 	}

@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/protocol/order"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // Package order decides whether a call may leave, and at which position. This file tells its book what becomes of each call, and
@@ -28,6 +31,10 @@ type pursuit struct {
 	place     Place
 	// signed is kept after its end only if the program may have other bytes of the same id.
 	signed []byte
+	// recognised says that it has taken those over from an earlier call, whose place it will take in the book.
+	recognised bool
+	// sought says that the log has been asked for it since it joined or was abandoned.
+	sought bool
 }
 
 // newSending returns a call without ways or positions.
@@ -102,13 +109,15 @@ func (d *dispatcher) recognise(r *request) {
 	var last *sending
 	for earlier := range d.book.Sendings(r.call.ID) {
 		if slices.EqualFunc(earlier.Legs, r.call.Legs, func(a, b spot) bool { return a.At == b.At }) {
+			r.call.Owner.recognised = earlier.Owner.signed != nil
 			return
 		} else if last == nil && earlier.Owner.signed != nil {
 			last = earlier
 		}
 	}
 	if last != nil {
-		r.signed, r.size = last.Owner.signed, len(last.Owner.signed)
+		r.signed, r.call.Owner.recognised = withPassesOf(&r.submission.body, last.Owner.signed), true
+		r.size = len(r.signed)
 	}
 	for i := range r.call.Legs {
 		if leg := &r.call.Legs[i]; last != nil {
@@ -117,6 +126,18 @@ func (d *dispatcher) recognise(r *request) {
 			leg.Way = order.Unordered
 		}
 	}
+}
+
+// withPassesOf returns bytes that the client has sent, with the passes that the program has given the same id since.
+func withPassesOf(given *wire.Submission, sent []byte) []byte {
+	var body wire.Submission
+	if codec.Decode(sent, &body) != nil {
+		return sent
+	}
+	for i := range body.Legs {
+		body.Legs[i].Pass = cmp.Or(given.Legs[i].Pass, body.Legs[i].Pass)
+	}
+	return codec.Encode(&body)
 }
 
 // resign holds a request's turn while it is signed at the positions of a verdict.
@@ -153,9 +174,9 @@ func (d *dispatcher) mayLeave(r *request) (bool, *Error) {
 		return false, r.outOfOrder(v)
 	case order.Prove:
 		for earlier := range d.book.Claims(r.call) {
-			if l := earlier.Owner.claimedBy; l != nil {
-				earlier.Owner.claimedBy = nil
-				d.checkClaim(earlier, l, earlier.Owner.place)
+			if own := &earlier.Owner; own.claimedBy != nil || (earlier.Stored && earlier.State() != order.Claimed && !own.sought) {
+				d.checkClaim(earlier, own.claimedBy, own.place)
+				own.claimedBy, own.sought = nil, true
 			}
 		}
 	case order.Leave, order.Wait:
@@ -184,7 +205,7 @@ func (r *request) outOfOrder(v order.Verdict) *Error {
 			cure = fmt.Sprintf("have %s sign it again", signer)
 		}
 	}
-	return newError(CodeOutOfOrder, "its position would not keep its signer's order, so it was not sent: %s", cure)
+	return newError(CodeOutOfOrder, "its position would not keep its signer's order, so it was not sent this time: %s", cure)
 }
 
 // noteClaim takes a gateway's word that a request is saved.
@@ -198,7 +219,8 @@ func (d *dispatcher) noteClaim(r *request, l *link, place Place, now time.Durati
 	r.number = 0
 }
 
-// checkClaim reads the log. If that fails, a waiting request has it tried again, unless nobody pursues the call any more.
+// checkClaim reads the log, or looks the id up if no gateway has named a place. If a read fails, a waiting request has it tried again,
+// unless nobody pursues the call any more.
 func (c *Client) checkClaim(claimed *sending, l *link, place Place) {
 	keys, chains := make([]order.LineKey, len(claimed.Legs)), make([]ChainID, len(claimed.Legs))
 	for i := range claimed.Legs {
@@ -207,7 +229,13 @@ func (c *Client) checkClaim(claimed *sending, l *link, place Place) {
 	c.running.Go(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, maxPatience)
 		defer cancel()
-		saved, err := c.verifier.isSaved(ctx, l, claimed.ID, chains, place)
+		var saved bool
+		var err error
+		if l != nil {
+			saved, err = c.verifier.isSaved(ctx, l, claimed.ID, chains, place)
+		} else { // one chain's word proves nothing of another
+			saved = !slices.ContainsFunc(chains, func(chain ChainID) bool { return c.seek(ctx, claimed.ID, chain) != nil || ctx.Err() != nil })
+		}
 		d := c.dispatcher
 		now := d.lock()
 		defer d.unlock()
@@ -216,6 +244,9 @@ func (c *Client) checkClaim(claimed *sending, l *link, place Place) {
 			return
 		}
 		d.book.Prove(claimed, saved)
+		if r := claimed.Owner.request; r != nil && r.behind {
+			d.schedule(r, now)
+		}
 		d.wakeHeads(claimed, now)
 	})
 }
@@ -229,6 +260,8 @@ func (d *dispatcher) endCall(r *request, err error, now time.Duration) error {
 	case r.outcome != nil || CodeOf(err) == CodeExpired:
 		if d.book.Settle(c.ID); r.outcome != nil && r.outcome.Committed() && s.sole.Load() {
 			d.book.Commit(c)
+		} else if r.outcome != nil && r.outcome.Reason.Cause == Overtaken {
+			d.book.Overtaken(c)
 		}
 		d.book.End(c)
 	case !r.left:
@@ -237,7 +270,7 @@ func (d *dispatcher) endCall(r *request, err error, now time.Duration) error {
 		if c.Unprotected() {
 			err = markUnordered(err)
 		}
-		if c.Owner.claimedBy = r.savedBy; !s.superseded.Load() {
+		if c.Owner.claimedBy, c.Owner.sought = r.savedBy, false; !s.superseded.Load() && !c.Owner.recognised {
 			c.Owner.signed = nil
 		}
 		d.book.Abandon(c)

@@ -17,12 +17,13 @@ func (c *Client) signAndAdmit(r *request) *Error {
 	if e := c.dispatcher.sign(r); e != nil {
 		return e
 	}
+	hasDevice := r.signsBy(order.Device) // once it is admitted, its legs are the dispatcher's
 	at, e := c.dispatcher.admit(r)
 	if at == nil {
 		return e
 	}
 	var signatures []Signature
-	if r.signsBy(order.Device) { // it may take long, or use the submission or the client
+	if hasDevice { // it may take long, or use the submission or the client
 		c.signers.unlock(held)
 		held = nil
 		if signatures, e = r.submission.askDevices(at); e != nil {
@@ -53,6 +54,7 @@ func (d *dispatcher) sign(r *request) *Error {
 	}
 	if inOrder {
 		s.describe(r.call)
+		r.call.Stored = r.signsBy(order.Fixed)
 		if e := d.checkLegs(r, repeated, sentBefore && !fits); e != nil {
 			return e
 		}

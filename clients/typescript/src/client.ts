@@ -85,7 +85,7 @@ export class Client {
     if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
     checkApiKey(options.apiKey);
     this.#caller = new Caller(network, options);
-    this.#sender = new Sender(network, !options.transport);
+    this.#sender = new Sender(network, !options.transport, (id, chains) => this.#inquiries.isPlaced(id, chains));
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
     this.#endings = new Endings(this.#caller, this.#takebacks);
     this.#inquiries = new Inquiries(this.#caller, this.#endings);
@@ -109,7 +109,7 @@ export class Client {
 
   /** Makes a submission, and signs the legs whose signers are among the keys. */
   build(draft: Draft, ...keys: Key[]): Submission {
-    return Submission.build(this.network, draft, ...keys);
+    return this.#adopt(Submission.build(this.network, draft, ...keys));
   }
 
   /** Sends a submission and returns its verified outcome. Submitting it again is always safe. */
@@ -214,7 +214,7 @@ export class Client {
     try {
       draft = checkingInput(() => ownDraft(draft, keys[0]));
       await this.#know(chains, {});
-      return await prepare(this.network, this.#reader({}), draft, keys);
+      return this.#adopt(await prepare(this.network, this.#reader({}), draft, keys));
     } catch (error) {
       throw unbuilt(error, draft);
     }
@@ -329,6 +329,12 @@ export class Client {
       await gateway.carrier.probe(attempt);
       return statusOf(reply);
     });
+  }
+
+  /** What is signed for it early then follows this client's calls, and overtakes none of another's. */
+  #adopt(submission: Submission): Submission {
+    submission.signing.lastSender = this.#sender;
+    return submission;
   }
 
   #reader({ signal }: CallOptions): Read {
@@ -452,7 +458,7 @@ export class Client {
       let news: News;
       if (report.kind === "ending") {
         const outcome = await this.#endings.verify(attempt, submission, report);
-        sending.settle(outcome?.committed);
+        sending.settle(outcome);
         if (!outcome) return "expired";
         if (outcome.committed) gateway.stopwatch.noteCommit(attempt.began);
         if (outcome.committed && isFirstCopy) this.#caller.slowness.noteCommit(gateway, sending);

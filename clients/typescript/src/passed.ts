@@ -21,18 +21,35 @@ export class Inquiries {
 
   /** Asks first the chain on which it was passed, and its others if that one cannot answer. It gives no error if the id has a place. */
   async make({ id, chains }: Submission, first: string, signal: AbortSignal): Promise<HarborlineError | undefined> {
-    if (this.#running++ >= maxAtOnce) await new Promise<void>((resolve) => this.#waiting.push(resolve));
+    await this.#begin();
     let error = await this.#seek(id, first, signal);
     for (const chain of chains) {
       if (error?.chain && error.code !== "not_found" && chain !== first) error = await this.#seek(id, chain, signal);
     }
-    this.#running--;
-    this.#waiting.shift()?.();
+    this.#end();
     return error;
   }
 
+  /** Asks each chain, since one chain's word proves nothing of another. */
+  async isPlaced(id: string, chains: readonly string[]): Promise<boolean> {
+    await this.#begin();
+    let error: HarborlineError | undefined;
+    for (const chain of chains) error ??= await this.#seek(id, chain, undefined);
+    this.#end();
+    return !error;
+  }
+
+  async #begin(): Promise<void> {
+    if (this.#running++ >= maxAtOnce) await new Promise<void>((resolve) => this.#waiting.push(resolve));
+  }
+
+  #end(): void {
+    this.#running--;
+    this.#waiting.shift()?.();
+  }
+
   /** Its not_found is the word of all sound gateways, and waits for no other. */
-  #seek(id: string, chain: string, signal: AbortSignal): Promise<HarborlineError | undefined> {
+  #seek(id: string, chain: string, signal: AbortSignal | undefined): Promise<HarborlineError | undefined> {
     const denying = new Set<Gateway>();
     const isToBeAsked = (gateway: Gateway) => !denying.has(gateway) && !gateway.isOut(performance.now());
     const ask = async (attempt: Attempt) => {

@@ -52,11 +52,15 @@ export class Sender {
   readonly companies = new Companies();
   /** Its own lane serves all its keys, so that a chain has few lanes to remember. */
   #last: Position = { lane: freshLane(), number: 0 };
+  /** Tells it from the others of its process. */
+  readonly name = this.#last.lane;
 
   constructor(
     readonly network: Network,
     /** Its gateways get its calls in the order of sending. A transport of the program's makes a call for each, and those race. */
     readonly keepsLines: boolean,
+    /** Reports whether each of some chains proves that it has placed an id. */
+    readonly isPlaced: (id: string, chains: readonly string[]) => Promise<boolean> = () => Promise.resolve(false),
   ) {}
 
   nextPosition(): Position {
@@ -89,6 +93,7 @@ export class Sender {
 
   /** What a line asks of an offer. A key's bytes stay out of the client's own lane, since they may be kept, and the key can sign again. */
   needOf(key: LineKey, life: Life, isByKey: boolean): Need {
+    if (isByKey && this.book.isInDoubt(key)) return noNeed;
     const need = this.book.need(key, life);
     if (!this.owns(need.at)) return need;
     return isByKey ? noNeed : both(need, { at: this.#last, isBound: false }); // it may have a higher number on another chain

@@ -1,6 +1,7 @@
 // One call of submit or save. The folder order decides whether it may leave, and at which position. This file tells the client's book
 // what becomes of the call, and carries the book's verdicts out.
 
+import type { Outcome } from "./answers.js";
 import { type Copy, positionOf } from "./copy.js";
 import { HarborlineError } from "./errors.js";
 import { Call, type Part } from "./order/call.js";
@@ -50,9 +51,16 @@ export class Sending {
     this.#placeKeys();
     [this.#copy, this.#placing, signing.lastSender] = [signing.copy, signing.placing, sender];
     this.call = new Call(this.#copy.id, signing.life, this.#parts(), {});
+    this.call.isStored = this.call.legs.some(({ way }) => way === "fixed");
+    this.call.owner.check = this.#lookup();
     if (sender.keepsLines || this.call.isOrdered) book.join(this.call);
     else book.end(this.call); // it would wait for a whole call to keep its turn
     this.#noteTaken();
+  }
+
+  /** It must not hold the submission, since an abandoned call keeps it. */
+  #lookup(): Check | undefined {
+    return this.call.isStored ? this.sender.isPlaced.bind(undefined, this.call.id, this.chains) : undefined;
   }
 
   get header(): Readonly<Header> {
@@ -154,7 +162,9 @@ export class Sending {
     for (const leg of call.legs) {
       if (leg.way === "unordered" || !leg.at.lane) continue;
       sender.skipTo(leg.at);
-      offers.sent(leg, call.id, leg.at, call.life.expiry, sender.owns(leg.at), () => surelyPast(sender.network));
+      offers.sent(sender.name, leg, call.id, leg.at, call.life.expiry, sender.owns(leg.at), () =>
+        surelyPast(sender.network),
+      );
     }
   }
 
@@ -202,13 +212,13 @@ export class Sending {
     if (this.signing.placing === this.#placing) for (const signer of cured) this.signing.askAgain(signer);
     return new HarborlineError(
       "out_of_order",
-      `its position would not keep its signer's order, so it was not sent: ${cure}`,
+      `its position would not keep its signer's order, so it was not sent this time: ${cure}`,
     );
   }
 
   depart(): void {
     this.sender.book.depart(this.call);
-    this.call.owner.copy = this.#copy;
+    [this.call.owner.copy, this.call.owner.check] = [this.#copy, undefined];
   }
 
   /** Notes that a gateway may have its bytes. A count of -1 takes that back. */
@@ -225,10 +235,11 @@ export class Sending {
   }
 
   /** Is for an id that is proven to be in the log, or to have expired. */
-  settle(hasCommitted = false): void {
+  settle(outcome?: Outcome): void {
     const { call, sender } = this;
     sender.book.settle(call.id);
-    if (hasCommitted && this.#placing.isSole && this.signing.placing === this.#placing) sender.book.commit(call);
+    if (outcome?.committed && this.#placing.isSole && this.signing.placing === this.#placing) sender.book.commit(call);
+    if (outcome?.reason.cause === "overtaken") sender.book.overtaken(call);
     wakeHeads(sender, call);
   }
 
@@ -254,7 +265,7 @@ export class Sending {
       this.#placing.sentBy = sender;
       this.#isUnprotected = call.isUnprotected;
       if (this.#placing.isSole) owner.copy = undefined;
-      owner.check = this.#lateCheck;
+      owner.check = this.#lateCheck ?? this.#lookup();
       sender.book.abandon(call);
       if (!owner.check) sender.book.prove(call, false); // it was heard of, but never given a place
     }
@@ -272,12 +283,13 @@ export class Sending {
 }
 
 function checkClaim(sender: Sender, call: BookedCall): void {
-  const { owner, isAbandoned } = call;
+  const { owner, isAbandoned, isUnsent } = call;
   const answer = owner.check?.().catch(() => false);
   owner.check = undefined;
   void answer?.then((isSaved) => {
     // A check that an attempt has begun ends with that, so its no is none of the log's.
-    if (isSaved || isAbandoned) sender.book.prove(call, isSaved);
+    if (isSaved || isAbandoned || (isUnsent && call.isUnsent)) sender.book.prove(call, isSaved);
+    owner.turn?.member.nudge();
     wakeHeads(sender, call);
   });
 }

@@ -41,7 +41,7 @@ export class Signing {
   copies = 0;
   /** The calls that may have had it ordered, or still may. While there is one, it keeps its positions. */
   sendings = 0;
-  /** The client that has last had it. */
+  /** The client that has last had it, or else has built it. */
   lastSender: Sender | undefined;
   readonly life: Life;
   readonly #keys: Key[] = [];
@@ -161,7 +161,12 @@ export class Signing {
     const all = needs.reduce(both, noNeed);
     const served = legs.filter((_, i) => !needs[i]?.isBound || needs[i].at.lane === all.at.lane);
     this.#withdraw(served);
-    const at = offers.take(this.offerOf(signer, served), all, freshLane(), surelyPast(this.network));
+    const at = offers.take(
+      { ...this.offerOf(signer, served), client: this.lastSender?.name },
+      all,
+      freshLane(),
+      surelyPast(this.network),
+    );
     this.#place(served, at, true);
     return served;
   }

@@ -23,6 +23,7 @@ import { Stream } from "../src/stream/stream.js";
 import * as wire from "../src/wire.js";
 import { replyWith } from "./bridge.js";
 import * as fake from "./fake.js";
+import { refusing } from "./support.js";
 import { simulateTime, sleep } from "./time.js";
 
 interface Gateway {
@@ -1064,6 +1065,74 @@ for (const code of ["sender_overload", "bad_signature"]) {
     assert.equal(await endOfNext(), "sent");
   });
 }
+
+/** Gives bytes that an earlier process has stored. It has gone on to the number 300 in their lane. */
+function storedEarlier({ key, sign, place }: ReturnType<typeof hoarded>, lane: bigint, haveCommitted: boolean) {
+  const bytes = inForeignLane(sign(""), key, lane);
+  if (haveCommitted) place(bytes);
+  const { id, body } = sign("");
+  const signature = key.sign(wire.inLane(id, lane, 300));
+  place(encode(wire.submission, { ...body, legs: body.legs.map((leg) => ({ ...leg, lane, number: 300, signature })) }));
+  return bytes;
+}
+
+for (const way of ["plain", "stored"]) {
+  test(`after a restart, a ${way} call stays out of the lane of a resend that has timed out`, async (t) => {
+    const s = hoarded(t);
+    await s.send(Submission.parse(fake.network, storedEarlier(s, 1n, true)));
+    const [first, second] = [s.sign(way), s.sign(way)];
+    assert.ok(s.place(await s.send(first)));
+    assert.ok(s.place(await s.send(second)));
+  });
+}
+
+test("stored bytes that have committed are sent, though they cannot follow a call that was given up", async (t) => {
+  const s = hoarded(t);
+  await s.send(s.sign("plain"));
+  const bytes = storedEarlier(s, 1n, true);
+  assert.deepEqual(Uint8Array.from(await s.send(Submission.parse(fake.network, bytes))), bytes);
+});
+
+test("stored bytes that were lost cost one abort, and stay out", async (t) => {
+  const [within, key, numbers] = [simulateTime(t), Key.generate(), [] as number[]];
+  t.mock.method(key, "signAsync", (digest: string) => Promise.resolve(key.sign(digest)));
+  const client = fake.dial({
+    lookup: () => Promise.reject(refusing("not_found")),
+    async *follow({ submission }) {
+      const { id, body } = Submission.parse(fake.network, submission);
+      const { lane, number = 0 } = body.legs[0] ?? assert.fail();
+      if (numbers.push(number) === 1) await new Promise(() => undefined);
+      const abort = lane === 1n && number < 300 ? { reason: fake.reason(8), culprit: 2 } : {};
+      const outcomes = [fake.prove(2, 9, id, abort)];
+      yield { progress: { stage: Stage.FINAL, finalHeader: fake.finalHeader(9), outcomes } };
+    },
+  });
+  const [build, stop] = [() => client.build({ legs: [legOf(key)] }), new AbortController()];
+  setTimeout(() => stop.abort(), 200);
+  const lost = Submission.parse(fake.network, inForeignLane(build(), key, 1n));
+  await assert.rejects(within(client.submit(lost, { signal: stop.signal }), 1000), { name: "AbortError" });
+  const pay = async () => (await within(client.submit(build().sign(key)), 5000)).reason.cause;
+  assert.deepEqual(
+    [await pay(), await pay()].map((cause) => cause === "overtaken"),
+    [true, false],
+  );
+  assert.deepEqual(numbers.slice(0, 2), [5, 6]);
+  assert.ok((numbers[2] ?? 0) > 300, "it has left the lane, and does not keep the lost bytes out");
+});
+
+test("two clients do not overtake the calls that a wallet has signed for each other", async (t) => {
+  const [s, key] = [sender(t, { tripMs: 100 }, {}), Key.generate()];
+  const clients = [0, 1].map((i) => new Client(fake.network, { gateways: [`http://gateway-${i}.test`] }));
+  const ends: Promise<unknown>[] = [];
+  for (let i = 0; i < 10; i++, await s.pass(10)) {
+    const client = clients[i % 2] ?? assert.fail();
+    const submission = client.build({ legs: [legOf(key)] });
+    signings.prompt?.(submission, key);
+    ends.push(client.save(submission, { verifySaved: false }));
+  }
+  await s.within(Promise.all(ends), 1000);
+  assert.deepEqual([s.saved.size, s.overtaken.size], [10, 0]);
+});
 
 test("calls that wait for one in another lane hold up none on another chain", async (t) => {
   const s = sender(t, { treat: ([chain]) => (chain === 2 ? "swallow" : undefined) });

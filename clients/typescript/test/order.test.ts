@@ -16,13 +16,30 @@ interface Step {
   id?: string;
   expiry?: number;
   awaited?: boolean;
+  stored?: boolean;
+  client?: number;
+  blind?: boolean;
   past?: number;
   next?: string;
   at?: string;
   lines?: number;
 }
 
-const fields = ["do", "call", "legs", "id", "expiry", "awaited", "past", "next", "at", "lines"];
+const fields = [
+  "do",
+  "call",
+  "legs",
+  "id",
+  "expiry",
+  "awaited",
+  "stored",
+  "client",
+  "blind",
+  "past",
+  "next",
+  "at",
+  "lines",
+];
 const file = new URL("../../../order.json", import.meta.url);
 const scenarios = JSON.parse(readFileSync(file, "utf8")) as { name: string; steps: Step[] }[];
 
@@ -38,10 +55,16 @@ const show = (at: Position) => `${at.lane}:${rankOf(at)}${isLasting(at) ? "+" : 
 const lifeOf = ({ expiry = 60 }: Step): Life => ({ expiry, keptUntil: Math.max(expiry, 70) });
 
 class Scene {
-  readonly book = new Book<string, never>();
+  readonly #books = [new Book<string, never>(), new Book<string, never>()];
+  /** Of the present step. */
+  #client = 1;
   readonly #offers = new Offers();
   readonly #calls = new Map<string | undefined, Call<string, never>>();
   #fresh = 101n;
+
+  get book(): Book<string, never> {
+    return this.#books[this.#client - 1] ?? assert.fail();
+  }
 
   #call({ call }: Step): Call<string, never> {
     return this.#calls.get(call) ?? assert.fail(`no call ${call}`);
@@ -50,7 +73,9 @@ class Scene {
   #join(step: Step): void {
     const { call: name = "", id = name, legs = [], awaited } = step;
     const call = new Call<string, never>(id, lifeOf(step), legs.map(partOf), name, awaited);
-    for (const leg of call.legs) this.#offers.sent(leg, id, leg.at, call.life.expiry, false, () => 0);
+    call.isStored = step.stored ?? false;
+    for (const leg of call.legs)
+      this.#offers.sent(BigInt(this.#client), leg, id, leg.at, call.life.expiry, false, () => 0);
     this.book.join(call);
     this.#calls.set(name, call);
   }
@@ -64,12 +89,14 @@ class Scene {
     const call = this.#call(step);
     this.book.settle(call.id);
     if (step.do === "commit") this.book.commit(call);
+    if (step.do === "overtaken") this.book.overtaken(call);
     this.book.end(call);
   }
 
   #offer(step: Step): void {
     const [key, life] = [partOf("prompt none"), lifeOf(step)];
-    const offer = { signer: key.signer, id: step.id ?? step.call ?? "", life, chains: [key.chain] };
+    const client = step.blind ? undefined : BigInt(this.#client);
+    const offer = { client, signer: key.signer, id: step.id ?? step.call ?? "", life, chains: [key.chain] };
     const at = this.#offers.take(offer, this.book.need(key, life), this.#fresh, 0);
     if (at.lane === this.#fresh) this.#fresh++;
     assert.equal(show(at), step.at);
@@ -85,6 +112,7 @@ class Scene {
   }
 
   take(step: Step): void {
+    this.#client = step.client ?? 1;
     const { book } = this;
     const call = () => this.#call(step);
     const events: Record<string, () => void> = {
@@ -109,6 +137,7 @@ class Scene {
       disprove: () => book.prove(call(), false),
       commit: () => this.#settle(step),
       abort: () => this.#settle(step),
+      overtaken: () => this.#settle(step),
       settle: () => this.#settle(step),
       expire: () => book.expire(step.past ?? 0),
       offer: () => this.#offer(step),

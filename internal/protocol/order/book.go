@@ -68,6 +68,9 @@ func (b *Book[C, Q]) Resign(c *Call[C, Q], at []Position) {
 	c.state = Signing
 	for i := range c.Legs {
 		leg := &c.Legs[i]
+		if at[i].Lane != leg.At.Lane {
+			leg.floor = 0
+		}
 		leg.At, leg.Passed, leg.spent = at[i], false, leg.spent && at[i] == leg.At
 		leg.clear = leg.line.groups[looseAwaited].keptOutBy(leg.At, c.Life)
 	}
@@ -87,7 +90,7 @@ func (b *Book[C, Q]) Depart(c *Call[C, Q]) {
 		}
 		if leg.At.Lane != 0 {
 			if leg.At.Lane != l.lane {
-				l.lane, l.top = leg.At.Lane, 0
+				l.turnTo(leg)
 			}
 			l.top = max(l.top, leg.At.Rank())
 		}
@@ -109,9 +112,13 @@ func (b *Book[C, Q]) Claim(c *Call[C, Q]) {
 	}
 }
 
-// Prove takes the log's word on a claim.
+// Prove takes the log's word on one of Claims.
 func (b *Book[C, Q]) Prove(c *Call[C, Q], saved bool) {
 	switch {
+	case c.state == Waiting && c.Stored:
+		if c.absent = !saved; saved {
+			b.Settle(c.ID)
+		}
 	case !c.state.claimed():
 	case saved:
 		b.Settle(c.ID)
@@ -131,11 +138,11 @@ func (b *Book[C, Q]) Abandon(c *Call[C, Q]) {
 	}
 	// It stands for the same bytes of earlier calls, so that a program which tries again and again takes no more room.
 	for twin := c.twin; twin != nil; twin = twin.twin {
-		if twin.state == Abandoned && twin.Awaited == c.Awaited && c.repeats(twin) {
+		if (twin.state == Abandoned || (twin.isInDoubt() && c.Stored)) && twin.Awaited == c.Awaited && c.repeats(twin) {
 			defer b.End(twin)
 		}
 	}
-	if b.gone = append(b.gone, c); c.state == Claimed {
+	if b.gone = append(b.gone, c); c.state == Claimed || c.Stored {
 		b.move(c, AbandonedClaimed)
 	} else {
 		b.move(c, Abandoned)
@@ -233,6 +240,28 @@ func (b *Book[C, Q]) Commit(c *Call[C, Q]) {
 			b.releaseLoose(l)
 		}
 	}
+}
+
+// Overtaken takes such an abort of a call at these very positions, between Settle and End. If it had the highest number that has left
+// in a lane to which loose calls bind its line, somebody else has gone further there, and each next number might abort too. So the line
+// goes on from halfway to the lane's end. It stays bound, since the chain may forget that number before the loose calls expire.
+func (b *Book[C, Q]) Overtaken(c *Call[C, Q]) {
+	for i := range c.Legs {
+		leg := &c.Legs[i]
+		if l := b.lines[leg.LineKey]; l != nil && l.hasLoose() && l.lane == leg.At.Lane && l.top == leg.At.Rank() && l.followsStored(c) {
+			l.top += (lastRank - l.top) / 2
+		}
+	}
+}
+
+// followsStored reports whether a call has entered its lane behind a Stored one.
+func (l *Line[C, Q]) followsStored(c *Call[C, Q]) bool {
+	for leg := range l.pastQueue {
+		if leg.open && leg.call.Stored {
+			return !c.Stored
+		}
+	}
+	return false
 }
 
 // Remembers reports whether the book has a use for Expire.

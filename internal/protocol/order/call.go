@@ -20,7 +20,7 @@ const (
 	Proven
 	// Abandoned has ended without an outcome, and may still be ordered.
 	Abandoned
-	// AbandonedClaimed has too, but a gateway's word that it is saved has yet to be checked.
+	// AbandonedClaimed has too, but may be in the log, and that has yet to be checked. A gateway has said so, or the call is Stored.
 	AbandonedClaimed
 	// Ended cannot run late.
 	Ended
@@ -59,11 +59,15 @@ type Call[C, Q any] struct {
 	Life
 	// Awaited says that its caller waits for its end, so that a call which is made meanwhile is not a later one.
 	Awaited bool
-	Legs    []Leg[C, Q]
-	Owner   C
+	// Stored says that its positions came in bytes. They may have been sent before, and their lane may have gone on since. So the
+	// log is asked for its id before it is refused, and before a key follows it into that lane.
+	Stored bool
+	Legs   []Leg[C, Q]
+	Owner  C
 
-	state State
-	twin  *Call[C, Q] // the call of the same id that joined before it
+	state  State
+	twin   *Call[C, Q] // the call of the same id that joined before it
+	absent bool        // the log was asked for it while it waited, and has not shown it
 }
 
 // State is Waiting before Join.
@@ -80,6 +84,8 @@ type Leg[C, Q any] struct {
 	call       *Call[C, Q]
 	line       *Line[C, Q]
 	prev, next *Leg[C, Q]
+	// floor is the highest rank of its lane that had left when its line turned to another, while it waited.
+	floor uint32
 	// open is set from when it leaves until it cannot run late. Later calls must then keep it out or wait.
 	open bool
 	// clear says that it kept out all awaited calls that were abandoned when it joined. Those that follow have no order with it.

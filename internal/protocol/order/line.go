@@ -24,6 +24,7 @@ type Line[C, Q any] struct {
 	lane    uint64
 	top     uint32 // the highest rank that has left in that lane
 	claimed int
+	stored  int // those of the claimed that are Stored and abandoned
 	// stale says that a tally's bounds may be too high.
 	stale bool
 }
@@ -88,6 +89,9 @@ func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 	if leg.call.state.claimed() {
 		l.claimed++
 	}
+	if leg.call.isInDoubt() {
+		l.stored++
+	}
 }
 
 func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
@@ -101,11 +105,26 @@ func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
 	if leg.call.state.claimed() {
 		l.claimed--
 	}
+	if leg.call.isInDoubt() {
+		l.stored--
+	}
+}
+
+func (c *Call[C, Q]) isInDoubt() bool { return c.Stored && c.state == AbandonedClaimed }
+
+// turnTo changes the line's lane as a leg leaves. Those behind it keep what the line forgets of the old one.
+func (l *Line[C, Q]) turnTo(leaving *Leg[C, Q]) {
+	for later := leaving.next; later != nil && l.top > 0; later = later.next {
+		if later.At.Lane == l.lane {
+			later.floor = max(later.floor, l.top)
+		}
+	}
+	l.lane, l.top = leaving.At.Lane, 0
 }
 
 // recount makes the bounds exact.
 func (l *Line[C, Q]) recount() {
-	l.groups, l.claimed, l.stale = [groups]tally{}, 0, false
+	l.groups, l.claimed, l.stored, l.stale = [groups]tally{}, 0, 0, false
 	for leg := l.first; leg != nil && !leg.call.state.Unsent(); leg = leg.next {
 		if leg.open {
 			l.count(leg)

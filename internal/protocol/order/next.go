@@ -49,7 +49,9 @@ func (b *Book[C, Q]) Next(c *Call[C, Q]) (v Verdict) {
 			v.Cured |= 1 << i
 		}
 	}
-	if v.Step == Sign {
+	if (v.Step == Refuse && c.Stored && !c.absent) || (v.Step == Sign && c.signsAfterLookup()) {
+		return Verdict{Step: Prove}
+	} else if v.Step == Sign {
 		v.At = c.positions(toSign)
 	}
 	return v
@@ -74,13 +76,15 @@ func (l *Leg[C, Q]) step() Step {
 	}
 	followsLoose := keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && l.clear))
 	followsPursued := keepsOut(pursued) && line.groups[bare].count == 0 && (line.groups[awaited].count == 0 || inLane || l.At.Lane == 0)
-	passed := l.Way != Fixed && l.At.Lane != 0 && (l.Passed || (inLane && l.At.Rank() < line.top))
+	passed := l.Way != Fixed && l.At.Lane != 0 && (l.Passed || l.At.Rank() < l.floor || (inLane && l.At.Rank() < line.top))
 	signs := (l.Way == Key || l.Way == Device) && (line.top < lastRank || !line.hasLane())
 	pursues := l.Before() != nil || line.claimed+line.groups[pursued].count+line.groups[awaited].count+line.groups[bare].count > 0
 
 	switch {
 	case l.stranded:
 		return Refuse
+	case l.Way == Key && !followsLoose && line.stored > 0:
+		return Prove
 	case signs && (!followsLoose || passed || (l.Way == Key && inLane && !keepsOut(pursued))):
 		return Sign
 	case passed || (!followsLoose && !pursues):
@@ -93,9 +97,12 @@ func (l *Leg[C, Q]) step() Step {
 	return Wait
 }
 
-// Claims yields the calls whose proofs a Waiting call may be waiting for. One may come twice.
+// Claims yields the calls whose proofs a Waiting call may be waiting for, which include itself if it is Stored. One may come twice.
 func (b *Book[C, Q]) Claims(c *Call[C, Q]) iter.Seq[*Call[C, Q]] {
 	return func(yield func(*Call[C, Q]) bool) {
+		if c.Stored && !c.absent && c.isRefused() && !yield(c) {
+			return
+		}
 		for i := range c.Legs {
 			if l := c.Legs[i].line; l.claimed > 0 && c.Legs[i].Way != Unordered {
 				for leg := range l.pastQueue {
@@ -106,6 +113,27 @@ func (b *Book[C, Q]) Claims(c *Call[C, Q]) iter.Seq[*Call[C, Q]] {
 			}
 		}
 	}
+}
+
+// signsAfterLookup spares a key's bundle a second signature. A device is asked at once, while its caller is there to wait for it.
+func (c *Call[C, Q]) signsAfterLookup() (waits bool) {
+	for i := range c.Legs {
+		leg := &c.Legs[i]
+		if leg.Way == Device {
+			return false
+		}
+		waits = waits || (leg.line.stored > 0 && leg.step() == Prove)
+	}
+	return waits
+}
+
+func (c *Call[C, Q]) isRefused() bool {
+	for i := range c.Legs {
+		if c.Legs[i].step() == Refuse {
+			return true
+		}
+	}
+	return false
 }
 
 // positions moves the legs that must be signed again. A signer's other legs go with them where they can, so that one signature serves.
@@ -137,7 +165,7 @@ func (c *Call[C, Q]) positions(toSign uint32) []Position {
 // moved returns the lowest position for a leg that is signed again. It changes lanes only for loose calls, since a higher number in
 // another lane could overtake what somebody else has signed there.
 func (l *Leg[C, Q]) moved() Position {
-	at, line := l.At, l.line
+	at, line := l.At.Raised(l.floor), l.line
 	if line.hasLoose() && at.Lane != line.lane {
 		at = Position{Lane: line.lane}
 	}
@@ -213,6 +241,12 @@ func (b *Book[C, Q]) Need(key LineKey, life Life) Need {
 		last = l.last
 	}
 	return Need{l.lowest(last, life), l.hasLoose()}
+}
+
+// InDoubt reports whether a line is bound by a Stored call that has yet to be looked up. A key then signs nothing early in that lane.
+func (b *Book[C, Q]) InDoubt(key LineKey) bool {
+	l := b.lines[key]
+	return l != nil && l.stored > 0
 }
 
 // Fits reports whether a call that has yet to join can keep positions that were signed earlier. If they have left before, they

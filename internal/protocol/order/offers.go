@@ -11,11 +11,19 @@ import (
 // takes. Such a call may be sent at any time, by anyone, or never. So a signer's offers share one position, and equal numbers do not
 // overtake each other. The number rises only if no offer is outstanding, or to keep out a loose call.
 //
+// Two clients have no order between them, so a rising number of one would overtake the other's calls. So each has lanes of its own, as
+// far as offers show whom they are for. A lane that two have used all the same rises only for a loose call.
+//
 // No call runs late for a mistake here, since a Book judges each position as it leaves. The zero Offers is empty.
 type Offers struct {
 	lanes   map[signersLane]*offeredLane
-	current map[sig.PublicKey]uint64 // the lane of each signer's next offer
+	current map[source]uint64 // the lane of each one's next offer
 	sweepAt int
+}
+
+type source struct {
+	signer sig.PublicKey
+	client uint64
 }
 
 type signersLane struct {
@@ -28,6 +36,8 @@ type offeredLane struct {
 	offered uint32                  // the highest rank
 	sent    map[wire.ChainID]uint32 // the same, of the calls that a client has taken
 	expiry  wire.Time               // of all those
+	client  uint64                  // the last that has taken one
+	mixed   bool                    // so has another
 
 	outstanding map[wire.ID]wire.Time // the expiries of the offers that no client has taken
 	lowest      uint32                // at or below their ranks
@@ -41,11 +51,14 @@ type Offer struct {
 	ID     wire.ID
 	Life
 	Chains []wire.ChainID
+	// Client names the one that is likely to send it, or is zero.
+	Client uint64
 }
 
 // Take returns the position for an offer whose chains' lines have one need. It may use the fresh lane. The log has passed the time past.
 func (o *Offers) Take(offer Offer, need Need, fresh uint64, past wire.Time) Position {
-	at := Position{o.current[offer.Signer], 1}
+	from := source{offer.Signer, offer.Client}
+	at := Position{o.current[from], 1}
 	l := o.lanes[signersLane{offer.Signer, at.Lane}]
 	if l != nil {
 		at.Number = max(l.offered, 1)
@@ -54,14 +67,14 @@ func (o *Offers) Take(offer Offer, need Need, fresh uint64, past wire.Time) Posi
 	switch {
 	case need.Bound:
 		at = need.At.Raised(at.numberIn(need.At.Lane))
-	case l != nil && need.At.Lane != at.Lane: // it will wait for a proof, unless that lane is free by then
+	case l != nil && (l.mixed || need.At.Lane != at.Lane): // it may have to wait for a proof
 	case l != nil && (need.At.Rank() <= at.Rank() || len(l.outstanding) == 0):
 		at = at.Raised(need.At.Number)
 	default:
 		if o.sweep(past); o.current == nil {
-			o.current = map[sig.PublicKey]uint64{}
+			o.current = map[source]uint64{}
 		}
-		at, o.current[offer.Signer] = Position{fresh, 1}, fresh
+		at, o.current[from] = Position{fresh, 1}, fresh
 	}
 	at = o.Lift(offer, at)
 	o.Note(offer, at, past)
@@ -125,8 +138,9 @@ func (o *Offers) Shared(signer sig.PublicKey, id wire.ID, lane uint64) bool {
 	return len(l.outstanding) > 1 || (len(l.outstanding) == 1 && !own)
 }
 
-// Sent follows a leg that has joined a Book. A client's own lane is noted only while it has offers, since its counter does the rest.
-func (o *Offers) Sent(key LineKey, id wire.ID, at Position, expiry wire.Time, ownLane bool, past func() wire.Time) {
+// Sent follows a leg that has joined a client's Book. The client's own lane is noted only while it has offers, since its counter does
+// the rest.
+func (o *Offers) Sent(client uint64, key LineKey, id wire.ID, at Position, expiry wire.Time, ownLane bool, past func() wire.Time) {
 	l := o.lanes[signersLane{key.Signer, at.Lane}]
 	if at.Lane == 0 || (l == nil && ownLane) {
 		return
@@ -134,6 +148,7 @@ func (o *Offers) Sent(key LineKey, id wire.ID, at Position, expiry wire.Time, ow
 		l = o.lane(signersLane{key.Signer, at.Lane}, past())
 	}
 	delete(l.outstanding, id)
+	l.mixed, l.client = l.mixed || (l.client != 0 && l.client != client), client
 	l.sent[key.Chain] = max(l.sent[key.Chain], at.Rank())
 	if !ownLane {
 		l.offered, l.expiry = max(l.offered, at.Rank()), max(l.expiry, expiry)
@@ -156,7 +171,7 @@ func (o *Offers) sweep(past wire.Time) {
 		return
 	}
 	maps.DeleteFunc(o.lanes, func(_ signersLane, l *offeredLane) bool { return l.expiry < past })
-	maps.DeleteFunc(o.current, func(signer sig.PublicKey, lane uint64) bool { return o.lanes[signersLane{signer, lane}] == nil })
+	maps.DeleteFunc(o.current, func(from source, lane uint64) bool { return o.lanes[signersLane{from.signer, lane}] == nil })
 	o.sweepAt = 2 * (len(o.lanes) + 1)
 }
 

@@ -27,6 +27,10 @@ type step struct {
 	ID      string
 	Expiry  wire.Time
 	Awaited bool
+	Stored  bool
+	// Client has a book of its own, and is 1 unless it is given. An offer is for that one, unless it is Blind.
+	Client uint64
+	Blind  bool
 	// Past is the argument of "expire".
 	Past wire.Time
 
@@ -39,7 +43,8 @@ type call = order.Call[string, struct{}]
 
 type scene struct {
 	*testing.T
-	book   order.Book[string, struct{}]
+	books  [3]order.Book[string, struct{}]
+	book   *order.Book[string, struct{}] // of the present step
 	offers order.Offers
 	calls  map[string]*call
 	lines  map[order.LineKey]bool
@@ -96,11 +101,11 @@ func (e *step) life() order.Life {
 }
 
 func (s *scene) join(e *step) *call {
-	c := &call{ID: e.id(), Life: e.life(), Awaited: e.Awaited, Owner: e.Call}
+	c := &call{ID: e.id(), Life: e.life(), Awaited: e.Awaited, Stored: e.Stored, Owner: e.Call}
 	for _, text := range e.Legs {
 		leg := s.leg(text)
 		c.Legs, s.lines[leg.LineKey] = append(c.Legs, leg), true
-		s.offers.Sent(leg.LineKey, c.ID, leg.At, c.Expiry, false, func() wire.Time { return 0 })
+		s.offers.Sent(e.Client, leg.LineKey, c.ID, leg.At, c.Expiry, false, func() wire.Time { return 0 })
 	}
 	s.book.Join(c)
 	s.calls[e.Call] = c
@@ -125,7 +130,9 @@ func (s *scene) verdict(c *call) string {
 }
 
 func (s *scene) take(e *step) {
-	b, c := &s.book, s.calls[e.Call]
+	e.Client = cmp.Or(e.Client, 1)
+	s.book = &s.books[e.Client]
+	b, c := s.book, s.calls[e.Call]
 	switch e.Do {
 	case "nothing":
 	case "join":
@@ -144,9 +151,11 @@ func (s *scene) take(e *step) {
 		}[e.Do](c)
 	case "prove", "disprove":
 		b.Prove(c, e.Do == "prove")
-	case "commit", "abort", "settle":
+	case "commit", "abort", "settle", "overtaken":
 		if b.Settle(c.ID); e.Do == "commit" {
 			b.Commit(c)
+		} else if e.Do == "overtaken" {
+			b.Overtaken(c)
 		}
 		b.End(c)
 	case "expire":
@@ -154,6 +163,9 @@ func (s *scene) take(e *step) {
 	case "offer":
 		key := s.leg("prompt none").LineKey
 		offer := order.Offer{Signer: key.Signer, ID: e.id(), Life: e.life(), Chains: []wire.ChainID{key.Chain}}
+		if !e.Blind {
+			offer.Client = e.Client
+		}
 		at := s.offers.Take(offer, b.Need(key, offer.Life), s.fresh, 0)
 		if at.Lane == s.fresh {
 			s.fresh++

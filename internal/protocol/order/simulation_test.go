@@ -57,6 +57,7 @@ func (w *world) sign(way order.Way, chains ...wire.ChainID) *sent {
 	h.Expiry = w.now.Add([]time.Duration{10, 60, 300}[w.draw(3)] * time.Second)
 	s := &sent{ordered: way != order.Unordered}
 	s.Call = &order.Call[*sent, struct{}]{ID: wire.ID{byte(w.step), byte(w.step >> 8)}, Life: order.LifeOf(&h), Awaited: w.draw(3) == 0, Owner: s}
+	s.Stored = way == order.Fixed && w.seed%2 == 1
 	var need order.Need
 	for _, chain := range chains {
 		s.Legs = append(s.Legs, order.Leg[*sent, struct{}]{LineKey: order.LineKey{Chain: chain}, Way: way})
@@ -96,7 +97,7 @@ func (w *world) ask(s *sent) {
 			w.book.Depart(s.Call)
 			s.left = w.step
 			for i := range s.Legs {
-				w.offers.Sent(s.Legs[i].LineKey, s.ID, s.Legs[i].At, s.Expiry, s.Legs[i].At.Lane == ownLane, func() wire.Time { return w.now })
+				w.offers.Sent(1, s.Legs[i].LineKey, s.ID, s.Legs[i].At, s.Expiry, s.Legs[i].At.Lane == ownLane, func() wire.Time { return w.now })
 			}
 		}
 	case order.Sign:
@@ -160,6 +161,8 @@ func (w *world) end(s *sent) {
 	case s.placed != 0 && w.draw(4) > 0:
 		if w.book.Settle(s.ID); s.committed {
 			w.book.Commit(s.Call)
+		} else {
+			w.book.Overtaken(s.Call)
 		}
 		w.book.End(s.Call)
 	default:
@@ -214,7 +217,10 @@ func (w *world) calm() {
 	}
 	w.step++
 	last := w.sign(order.Key, 1, 2)
-	if w.join(last); last.State() == order.Signing {
+	if w.join(last); last.State() == order.Waiting { // it has had stored calls looked up
+		w.ask(last)
+	}
+	if last.State() == order.Signing {
 		w.book.Signed(last.Call)
 		w.ask(last)
 	}

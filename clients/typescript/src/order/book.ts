@@ -1,6 +1,6 @@
 import { type Call, type Leg, type LineKey, nameOf, type State } from "./call.js";
 import { Line } from "./line.js";
-import { isSame, type Life, type Position, raised, rankOf } from "./position.js";
+import { isSame, lastRank, type Life, type Position, raised, rankOf } from "./position.js";
 import { isDue, lowest, type Need, noNeed, positionsOf, type Step, stepOf, steps } from "./rule.js";
 
 export type Verdict<C, Q> =
@@ -50,13 +50,19 @@ export class Book<C, Q> {
     });
     const step = steps.findLast((step) => each.includes(step)) ?? "leave";
     if (step !== "sign" && step !== "refuse") return { step };
+    if (step === "refuse" && call.isStored && !call.isAbsent) return { step: "prove" };
+    // This spares a key's bundle a second signature. A device is asked at once.
+    const awaitsLookup = call.legs.some(({ line }, i) => line?.stored && each[i] === "prove");
+    if (step === "sign" && awaitsLookup && call.legs.every(({ way }) => way !== "device")) return { step: "prove" };
     const legs = call.legs.filter((_, i) => each[i] === step);
     if (step === "sign") return { step, at: positionsOf(call, legs) };
     return { step, cured: legs.filter(({ way, isStranded }) => way === "prompt" && !isStranded) };
   }
 
-  /** Yields the calls whose proofs a waiting one may be waiting for. One may come twice. */
-  *claims({ legs }: Call<C, Q>): Generator<Call<C, Q>> {
+  /** Yields the calls whose proofs a waiting one may be waiting for, which include itself if it is stored. One may come twice. */
+  *claims(waiting: Call<C, Q>): Generator<Call<C, Q>> {
+    const { legs, isStored, isAbsent } = waiting;
+    if (isStored && !isAbsent && legs.some((leg) => leg.line && stepOf(leg, leg.line) === "refuse")) yield waiting;
     for (const { line, way } of legs) {
       if (!line?.claimed || way === "unordered") continue;
       for (const { isOpen, call } of line.pastQueue()) if (isOpen && call.isClaimed) yield call;
@@ -70,6 +76,11 @@ export class Book<C, Q> {
     this.#expireIn(line);
     line.recount();
     return { at: lowest(line, line.head && line.last, life), isBound: line.hasLoose };
+  }
+
+  /** Reports whether a line is bound by a stored call that has yet to be looked up. A key then signs nothing early in that lane. */
+  isInDoubt(key: LineKey): boolean {
+    return Boolean(this.#lines.get(nameOf(key))?.stored);
   }
 
   /**
@@ -106,6 +117,7 @@ export class Book<C, Q> {
     call.state = "signing";
     call.legs.forEach((leg, i) => {
       const moved = at[i] ?? leg.at;
+      if (moved.lane !== leg.at.lane) leg.floor = 0;
       leg.isSpent &&= moved.lane === leg.at.lane && moved.number === leg.at.number;
       [leg.at, leg.passed] = [moved, false];
       leg.isClear = leg.line?.looseAwaited.areKeptOutBy(leg.at, call.life) ?? true;
@@ -125,8 +137,8 @@ export class Book<C, Q> {
       if (!line || leg.way === "unordered" || leg.isSpent || leg.original(call.twin)?.isOpen === false) continue;
       if (!at.lane && call.isAwaited) continue;
       if (at.lane) {
-        line.top = Math.max(at.lane === line.lane ? line.top : 0, rankOf(at));
-        line.lane = at.lane;
+        if (at.lane !== line.lane) line.turnTo(leg);
+        line.top = Math.max(line.top, rankOf(at));
       }
       leg.isOpen = true;
       line.count(leg);
@@ -148,9 +160,12 @@ export class Book<C, Q> {
     if (call.state === "sent" || call.state === "aside") this.#move(call, "claimed");
   }
 
-  /** Takes the log's word on a claim. */
+  /** Takes the log's word on one of claims. */
   prove(call: Call<C, Q>, isSaved: boolean): void {
-    if (isSaved && call.isClaimed) {
+    if (call.state === "waiting" && call.isStored) {
+      call.isAbsent = !isSaved;
+      if (isSaved) this.settle(call.id);
+    } else if (isSaved && call.isClaimed) {
       this.settle(call.id);
       if (call.state === "claimed") this.#move(call, "proven");
     } else if (call.state === "abandonedClaimed") {
@@ -169,11 +184,11 @@ export class Book<C, Q> {
     const isCovered = ({ isOpen, at }: Leg<C, Q>, i: number) =>
       !isOpen || (call.legs[i]?.isOpen && isSame(call.legs[i].at, at));
     for (let twin = call.twin; twin; twin = twin.twin) {
-      if (twin.state === "abandoned" && twin.isAwaited === call.isAwaited && twin.legs.every(isCovered))
-        repeated.push(twin);
+      const isAlike = twin.state === "abandoned" || (twin.isInDoubt && call.isStored);
+      if (isAlike && twin.isAwaited === call.isAwaited && twin.legs.every(isCovered)) repeated.push(twin);
     }
     this.#gone.add(call);
-    this.#move(call, call.state === "claimed" ? "abandonedClaimed" : "abandoned");
+    this.#move(call, call.state === "claimed" || call.isStored ? "abandonedClaimed" : "abandoned");
     for (const leg of call.legs) {
       if (!leg.isOpen || leg.at.lane) continue;
       // No position keeps it out, and its error says so. But the calls that wait now were made before that error.
@@ -236,6 +251,20 @@ export class Book<C, Q> {
       if (!line?.hasLoose || line.lane !== at.lane) continue;
       line.recount();
       if (line.loose.areKeptOutBy(at, life) && line.looseAwaited.areKeptOutBy(at, life)) this.#releaseLoose(line);
+    }
+  }
+
+  /**
+   * Takes such an abort, after settle. If the call had the highest number that has left in the lane of a stored one, somebody else has
+   * gone further there, and each next number might abort too. So the line goes on from halfway to the lane's end. It stays bound,
+   * since the chain may forget that number before the loose calls expire.
+   */
+  overtaken({ legs, isStored }: Call<C, Q>): void {
+    for (const { name, at } of isStored ? [] : legs) {
+      const line = this.#lines.get(name);
+      if (!line?.hasLoose || line.lane !== at.lane || line.top !== rankOf(at)) continue;
+      const followsStored = [...line.pastQueue()].some(({ isOpen, call }) => isOpen && call.isStored);
+      if (followsStored) line.top += Math.floor((lastRank - line.top) / 2);
     }
   }
 

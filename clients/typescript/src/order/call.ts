@@ -10,7 +10,7 @@ export type State =
   | "claimed" // it is saved, by a gateway's word
   | "proven" // it is in the log, so it cannot come after a later call
   | "abandoned" // it has ended without an outcome, and may still be ordered
-  | "abandonedClaimed" // it has too, but a gateway's word that it is saved has yet to be checked
+  | "abandonedClaimed" // it has too, but may be in the log, which has yet to be checked: a gateway has said so, or it is stored
   | "ended"; // it cannot run late
 
 /** How a leg can get another position. */
@@ -40,6 +40,13 @@ export class Call<C, Q> {
   /** Only a Book changes these two. The twin is the call of the same id that joined before it. */
   state: State = "waiting";
   twin: Call<C, Q> | undefined;
+  /**
+   * Its positions came in bytes. They may have been sent before, and their lane may have gone on since. So the log is asked for
+   * its id before it is refused, and before a key follows it into that lane. Its client sets this before it joins.
+   */
+  isStored = false;
+  /** The log was asked for it while it waited, and has not shown it. */
+  isAbsent = false;
 
   constructor(
     readonly id: string,
@@ -69,6 +76,10 @@ export class Call<C, Q> {
     return this.state === "claimed" || this.state === "abandonedClaimed";
   }
 
+  get isInDoubt(): boolean {
+    return this.isStored && this.state === "abandonedClaimed";
+  }
+
   get isOrdered(): boolean {
     return this.legs.some(({ way }) => way !== "unordered");
   }
@@ -92,6 +103,8 @@ export class Leg<C, Q> implements Part {
   line: Line<C, Q> | undefined;
   prev: Leg<C, Q> | undefined;
   next: Leg<C, Q> | undefined;
+  /** The highest rank of its lane that had left when its line turned to another, while it waited. */
+  floor = 0;
   /** From when it leaves until it cannot run late. Later calls must then keep it out or wait. */
   isOpen = false;
   /** It kept out all awaited calls that were abandoned when it joined. Those that follow have no order with it. */

@@ -28,6 +28,8 @@ export class Line<C, Q> {
   /** The highest rank that has left in that lane. */
   top = 0;
   claimed = 0;
+  /** Those of them that are stored and abandoned. */
+  stored = 0;
   /** A tally's bounds may be too high. */
   isStale = false;
 
@@ -62,6 +64,7 @@ export class Line<C, Q> {
   count(leg: Leg<C, Q>): void {
     this.tallyOf(leg).add(leg.at, leg.call.life.expiry);
     if (leg.call.isClaimed) this.claimed++;
+    if (leg.call.isInDoubt) this.stored++;
   }
 
   uncount(leg: Leg<C, Q>): void {
@@ -69,13 +72,22 @@ export class Line<C, Q> {
     if (--tally.count === 0) tally.clear();
     else if (rankOf(leg.at) === tally.top || leg.call.life.expiry === tally.expiry) this.isStale = true;
     if (leg.call.isClaimed) this.claimed--;
+    if (leg.call.isInDoubt) this.stored--;
+  }
+
+  /** Changes its lane as a leg leaves. Those behind that keep what the line forgets of the old one. */
+  turnTo(leaving: Leg<C, Q>): void {
+    for (let later = leaving.next; later && this.top > 0; later = later.next) {
+      if (later.at.lane === this.lane) later.floor = Math.max(later.floor, this.top);
+    }
+    [this.lane, this.top] = [leaving.at.lane, 0];
   }
 
   /** Makes the bounds exact. */
   recount(): void {
     if (!this.isStale) return;
     for (const tally of [this.pursued, this.awaited, this.loose, this.looseAwaited, this.bare]) tally.clear();
-    [this.claimed, this.isStale] = [0, false];
+    [this.claimed, this.stored, this.isStale] = [0, 0, false];
     for (let leg = this.first; leg && !leg.call.isUnsent; leg = leg.next) if (leg.isOpen) this.count(leg);
   }
 

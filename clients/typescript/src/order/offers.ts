@@ -2,6 +2,9 @@
 // Such a call may be sent at any time, by anyone, or never. So a signer's offers share one position, and equal numbers do not
 // overtake each other. The number rises only if no offer is outstanding, or to keep out a loose call.
 //
+// Two clients have no order between them, so a rising number of one would overtake the other's calls. So each has lanes of its own, as
+// far as offers show whom they are for. A lane that two have used all the same rises only for a loose call.
+//
 // No call runs late for a mistake here, since a Book judges each position as it leaves.
 
 import type { LineKey } from "./call.js";
@@ -14,6 +17,8 @@ export interface Offer {
   id: string;
   life: Life;
   chains: string[];
+  /** Names the one that is likely to send it. */
+  client?: bigint | undefined;
 }
 
 /** What a process has signed in one lane of a signer. */
@@ -24,6 +29,9 @@ class OfferedLane {
   readonly sent = new Map<string, number>();
   /** Of all those. */
   expiry = 0;
+  /** The last client that has taken one, and whether another has too. */
+  client: bigint | undefined;
+  isMixed = false;
   /** The expiries of the offers that no client has taken, with bounds on their ranks and those expiries. */
   readonly outstanding = new Map<string, number>();
   lowest = 0;
@@ -41,10 +49,15 @@ class OfferedLane {
   }
 }
 
+/** Those of one signer. The current ones are those of its next offers for each client. */
+class OfferedLanes {
+  readonly lanes = new Map<bigint, OfferedLane>();
+  readonly current = new Map<Offer["client"], bigint>();
+}
+
 /** Each method that takes `past` is told a time that the log has passed. */
 export class Offers {
-  /** By signer. The current lane is that of its next offer. */
-  readonly #signers = new Map<string, { current: bigint; lanes: Map<bigint, OfferedLane> }>();
+  readonly #signers = new Map<string, OfferedLanes>();
   #count = 0;
   #sweepAt = 0;
 
@@ -59,21 +72,25 @@ export class Offers {
 
   /** Returns the position for an offer whose chains' lines have one need. It may use the fresh lane. */
   take(offer: Offer, need: Need, fresh: bigint, past: number): Position {
-    const lane = this.#signers.get(offer.signer)?.current ?? 0n;
+    const lane = this.#signers.get(offer.signer)?.current.get(offer.client) ?? 0n;
     const current = this.#find(offer.signer, lane);
     current?.sweep(past);
     let at: Position = { lane, number: Math.max(current?.offered ?? 0, 1) };
+    const mayRise = !current?.isMixed;
     if (need.isBound) {
       at = raised(need.at, numberIn(at, need.at.lane));
-    } else if (!current || (need.at.lane === lane && rankOf(need.at) > rankOf(at) && current.outstanding.size > 0)) {
+    } else if (
+      !current ||
+      (mayRise && need.at.lane === lane && rankOf(need.at) > rankOf(at) && current.outstanding.size > 0)
+    ) {
       at = { lane: fresh, number: 1 };
-    } else {
+    } else if (mayRise) {
       at = raised(at, numberIn(need.at, lane)); // behind another lane it waits for a proof, unless that is free by then
     }
     at = this.lift(offer, at);
     this.note(offer, at, past);
     const own = this.#signers.get(offer.signer);
-    if (own && at.lane === fresh) own.current = fresh;
+    if (own && at.lane === fresh) own.current.set(offer.client, fresh);
     return at;
   }
 
@@ -114,8 +131,9 @@ export class Offers {
     return outstanding !== undefined && outstanding.size > Number(outstanding.has(id));
   }
 
-  /** Follows a leg that has joined a Book. A client's own lane is noted only while it has offers, since its counter does the rest. */
+  /** Follows a leg that has joined a client's Book. Its own lane is noted only while it has offers, since its counter does the rest. */
   sent(
+    client: bigint,
     { signer, chain }: LineKey,
     id: string,
     at: Position,
@@ -127,6 +145,8 @@ export class Offers {
       this.#find(signer, at.lane) ?? (isOwnLane || !at.lane ? undefined : this.#open(signer, at.lane, past()));
     if (!lane) return;
     lane.outstanding.delete(id);
+    lane.isMixed ||= (lane.client ?? client) !== client;
+    lane.client = client;
     lane.sent.set(chain, Math.max(lane.sent.get(chain) ?? 0, rankOf(at)));
     if (!isOwnLane) lane.add(at, expiry);
   }
@@ -135,7 +155,7 @@ export class Offers {
     const known = this.#find(signer, lane);
     if (known) return known;
     this.#sweep(past);
-    const own = this.#signers.get(signer) ?? { current: 0n, lanes: new Map<bigint, OfferedLane>() };
+    const own = this.#signers.get(signer) ?? new OfferedLanes();
     const opened = new OfferedLane();
     this.#signers.set(signer, own);
     own.lanes.set(lane, opened);
@@ -146,8 +166,9 @@ export class Offers {
   /** Forgets the lanes whose calls have all expired, each time that their count has doubled. */
   #sweep(past: number): void {
     if (this.#count < this.#sweepAt) return;
-    for (const [signer, { lanes }] of this.#signers) {
+    for (const [signer, { lanes, current }] of this.#signers) {
       for (const [lane, { expiry }] of lanes) if (expiry < past && lanes.delete(lane)) this.#count--;
+      for (const [client, lane] of current) if (!lanes.has(lane)) current.delete(client);
       if (lanes.size === 0) this.#signers.delete(signer);
     }
     this.#sweepAt = 2 * (this.#count + 1);

@@ -29,12 +29,14 @@ export function stepOf<C, Q>(leg: Leg<C, Q>, line: Line<C, Q>): Step {
   const keepsOut = (tally: Tally) => tally.count === 0 || (inLane && tally.areKeptOutBy(at, call.life));
   const followsLoose = keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && leg.isClear));
   const followsPursued = keepsOut(pursued) && bare.count === 0 && (awaited.count === 0 || inLane || !at.lane);
-  const isPassed = way !== "fixed" && at.lane !== 0n && (leg.passed || (inLane && rankOf(at) < line.top));
+  const isPassed =
+    way !== "fixed" && at.lane !== 0n && (leg.passed || rankOf(at) < leg.floor || (inLane && rankOf(at) < line.top));
   const signs = (way === "key" || way === "device") && (line.top < lastRank || !line.hasLane);
   // A call that is still pursued may be a loose one that is sent again.
   const pursues = leg.before !== undefined || line.claimed + pursued.count + awaited.count + bare.count > 0;
 
   if (leg.isStranded) return "refuse";
+  if (way === "key" && !followsLoose && line.stored > 0) return "prove";
   if (signs && (!followsLoose || isPassed || (way === "key" && inLane && !keepsOut(pursued)))) return "sign";
   if (isPassed || (!followsLoose && !pursues)) return "refuse";
   if (followsLoose && followsPursued) return inTurn;
@@ -56,7 +58,8 @@ export function positionsOf<C, Q>({ legs }: Call<C, Q>, toSign: Leg<C, Q>[]): Po
 }
 
 /** A leg changes lanes only for loose calls, since a higher number in another lane could overtake what somebody else has signed there. */
-function moved<C, Q>({ at, before, call: { life } }: Leg<C, Q>, line: Line<C, Q>): Position {
+function moved<C, Q>({ at, floor, before, call: { life } }: Leg<C, Q>, line: Line<C, Q>): Position {
+  at = raised(at, floor);
   if (line.hasLoose && at.lane !== line.lane) at = { lane: line.lane, number: 0 };
   if (at.lane === line.lane) at = raised(raised(at, line.top), lowest(line, undefined, life).number);
   return raised(at, numberIn(lowest(line, before, life), at.lane));
