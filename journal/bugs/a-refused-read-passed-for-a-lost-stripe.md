@@ -23,4 +23,6 @@ So a node reads such a stripe whole first. To retry inside the bucket's client w
 **Cost.** After each start a node reads whole the stripes of its broken packs, and of packs beside a give-up. An archive that is down at a start shows as a fault after 20 s, and no longer at once.
 A pack that too many archives refuse for good cannot be given up until the operator removes those files. Beside nodes of 0.6.0, a pack that is truly lost may stay "cannot be told yet" until they are upgraded.
 
-**A wrong guess.** The first change after 0.6.0 had made both scripts pass, once each, and I thought that little was left. The simulated test still had a node call a sound stripe lost.
+**What misled.** After the first change that followed 0.6.0, both scripts on processes passed, once each. The simulated test still had a node call a sound stripe lost.
+My first test of the forgotten rot passed with its bug planted, since a whole read ended before the node spoke. Its archives now refuse long reads.
+The recovery case `packs-broken-beside-new-indexes` relied on a broken pack staying so. It now keeps one node away, so that the pack lacks its margin.

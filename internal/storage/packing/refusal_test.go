@@ -164,6 +164,16 @@ func TestAPackThatWasBrokenCountsAgainOnceAllHoldIt(t *testing.T) {
 	r.readBack()
 }
 
+// choked refuses long reads of stripes, so that only samples get through.
+type choked struct{ *sim.Archive }
+
+func (a choked) Get(name string, offset int64, length int) ([]byte, error) {
+	if strings.HasSuffix(name, ".stripe") && length > 16*pack.ChunkBytes {
+		return nil, errors.New("the read has taken too long")
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
 func TestShardsOutliveARottenRowThatARestartHasForgotten(t *testing.T) {
 	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.KeepBytes, n.Archiving.Packing.RangeSlots = 1<<30, 256 })
 	r.save(8, 800_000) // so that few samples meet that row
@@ -183,7 +193,7 @@ func TestShardsOutliveARottenRowThatARestartHasForgotten(t *testing.T) {
 		return m
 	}
 	for _, n := range r.nodes {
-		n.Archiving.KeepBytes = 0
+		n.Archiving.KeepBytes, n.Archiving.Archive = 0, choked{archiveOf(n)}
 	}
 	r.restart(r.nodes...)
 	r.Run(20 * time.Second)
