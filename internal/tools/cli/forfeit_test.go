@@ -23,7 +23,7 @@ func (stoppedChain) Ran(context.Context, wire.NodeID) *audit.Head { return nil }
 func (stoppedChain) LastReport(context.Context, string, wire.Slot) (wire.Slot, error) { return 0, nil }
 
 func (stoppedChain) Debts(context.Context, wire.NodeID, wire.Slot) *wire.Debts {
-	return &wire.Debts{Through: 1, Batches: []wire.LostBatch{{Slot: 1}}}
+	return &wire.Debts{Through: 1, Batches: []wire.LostBatch{{Slot: 1}}, AllStriped: true}
 }
 
 func (c stoppedChain) Overview(context.Context, wire.Slot) (*client.Overview, error) {
