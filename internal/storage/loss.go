@@ -141,7 +141,7 @@ func (n *Node) listDebts(from wire.Slot, withWaived bool, answer func(wire.Messa
 		return
 	}
 	n.listingDebts = true
-	list := &wire.Debts{Through: n.books.checkpoint.Head}
+	list := &wire.Debts{Through: n.books.checkpoint.Head, Unstriped: n.packs.Unstriped()}
 	if gaps := n.openGaps(); len(gaps) > 0 {
 		list.Through = gaps[0].After
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
 )
 
 // AskDebts asks a storage node which ordered batches it lacks, from a slot on. Anyone may ask.
@@ -19,6 +20,8 @@ type Debts struct {
 	Striped []Pack // of which it has a stripe, sound or not, and which may have some of those batches
 	// AllStriped says that it has no other such stripe. Release 0.6.0 never says so, and leaves out those that it could not read.
 	AllStriped bool
+	// Unstriped has the slots of the packs whose stripes it may lack, and whose batches it does not owe. Release 0.6.0 names none.
+	Unstriped spans.Set[Slot]
 }
 
 // AskBody asks a sequencer for the Body of a block that is not final. Anyone may ask.
@@ -73,6 +76,12 @@ func (d *Debts) Code(c *codec.Coder) {
 	codec.List(c, &d.Batches, MaxList)
 	codec.List(c, &d.Striped, MaxList)
 	c.Mark('a', &d.AllStriped)
+	unstriped := len(d.Unstriped) > 0
+	if c.Mark('u', &unstriped); unstriped {
+		if d.Unstriped.Code(c); len(d.Unstriped) == 0 || !d.Unstriped.Sound() {
+			c.Fail("the slots without a stripe are no set")
+		}
+	}
 }
 
 // Code implements codec.Value.

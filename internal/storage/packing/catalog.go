@@ -245,7 +245,7 @@ func (c *Core) walkBack(slot wire.Slot, later []walked) {
 
 // walkInPack ends a walk's wait for the sequencers. The log has ordered the pack, so its blocks are the log's.
 func (c *Core) walkInPack(walk *blockAsk, p *wire.Pack, slot wire.Slot, step func([]wire.OrderedPack)) {
-	c.loadAt(p, pack.Blocks, wire.Place{Slot: slot}, func(blocks *part, _ *shortfall) {
+	c.loadAt(p, pack.Blocks, wire.Place{Slot: slot}, failedParts{}, func(blocks *part, _ *shortfall) {
 		switch {
 		case walk.ended():
 		case blocks == nil:

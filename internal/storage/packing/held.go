@@ -59,6 +59,15 @@ func (c *Core) HeldThrough() wire.Slot {
 	return math.MaxUint64
 }
 
+// Unstriped has the slots that the node relies on packs for, and may have no stripe of. Past maxToldSpans it has those between them too.
+func (c *Core) Unstriped() spans.Set[wire.Slot] {
+	all := c.held.unheld().Without(c.host.Unpacked()...)
+	if len(all) > maxToldSpans {
+		all = all.With(spans.Of(all[maxToldSpans-1].After, all[len(all)-1].Until))
+	}
+	return all
+}
+
 // HoldsSigned reports whether the node holds each stripe that a certificate counts on, and has no reason to doubt that.
 func (c *Core) HoldsSigned() bool {
 	h := &c.held

@@ -52,6 +52,8 @@ func (w *witnesses) Debts(_ context.Context, id wire.NodeID, from wire.Slot) *wi
 }
 
 func (w *witnesses) Kept(_ context.Context, id wire.NodeID, sections []wire.SectionName) []wire.ShardAnswer {
+	w.asking.Lock()
+	defer w.asking.Unlock()
 	began := w.Elapsed()
 	answers := w.ask(w.Node(id), &wire.AskShards{Sections: sections}).(*wire.Shards).Answers
 	require.Less(w.t, w.Elapsed()-began, 5*time.Second, "no read waits long for a node that is gone")
@@ -182,5 +184,42 @@ func TestTheSilenceOfAnEarlierReleaseLosesNoBatch(t *testing.T) {
 		if found, err = audit.FindLoss(t.Context(), w, r.Network, r.head, nil); err == nil {
 			require.Zero(t, found.Count)
 		}
+	}
+}
+
+// A group of 5 needs 3 stripes. The two that say they lack theirs are too few to have the pack taken for broken.
+func TestAPackIsWeighedAgainstTheNodesThatAreGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		keep    int64
+		emptied int
+		lost    bool
+	}{"too few stripes are left": {0, 2, true}, "enough are": {0, 1, false}, "the shards are still there": {16 << 30, 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 5, func(n *sim.Node) { n.Archiving.KeepBytes = c.keep })
+			if c.keep == 0 {
+				r.release(1, 100_000)
+			} else {
+				r.save(1, 100_000)
+				r.awaitPacked()
+			}
+			r.Run(10 * time.Second) // until no draft is left to answer from
+			dead, emptied := r.nodes[0], r.nodes[1:1+c.emptied]
+			dead.Kill()
+			for _, n := range emptied {
+				clear(archiveOf(n).Files)
+			}
+			r.restart(r.nodes[1:]...)
+			r.Run(30 * time.Second)
+
+			found, err := audit.FindLoss(t.Context(), &witnesses{rig: r}, r.Network, r.head, []wire.NodeID{dead.ID})
+			require.NoError(t, err)
+			giveUp := &wire.Loss{Spans: []wire.LostSpan{{First: r.batches[0].slot, Last: r.batches[0].slot}}}
+			require.Equal(t, c.lost, found.Covers(giveUp))
+			require.Equal(t, c.lost, found.Count > 0)
+
+			found, err = audit.FindLoss(t.Context(), &witnesses{rig: r}, r.Network, r.head, nil)
+			require.NoError(t, err)
+			require.Zero(t, found.Count, "a silent node counts as having its stripe")
+		})
 	}
 }

@@ -45,26 +45,39 @@ type parts struct {
 	queue   []func()
 }
 
+// failedParts are those that one request has found unreadable. Each try may wait for dead members, so it makes no second.
+type failedParts map[partKey]*shortfall
+
 // loadAt is load for the frame that has a stream's place. The part is empty if the pack has no such stream.
-func (c *Core) loadAt(p *wire.Pack, chain wire.ChainID, place wire.Place, use partUser) {
-	c.load(p, nil, func(index *part, short *shortfall) {
+func (c *Core) loadAt(p *wire.Pack, chain wire.ChainID, place wire.Place, failed failedParts, use partUser) {
+	c.load(p, nil, failed, func(index *part, short *shortfall) {
 		if index == nil {
 			use(nil, short)
 		} else if frames := index.index.From(chain, place); len(frames) == 0 {
 			use(new(part), nil)
 		} else {
-			c.load(p, &frames[0], use)
+			c.load(p, &frames[0], failed, use)
 		}
 	})
 }
 
-// load gives use a frame, or the index if the frame is nil. It does so at once if that is kept.
-func (c *Core) load(p *wire.Pack, f *pack.Frame, use partUser) {
+// load gives done a frame, or the index if the frame is nil. It does so at once if that is kept.
+func (c *Core) load(p *wire.Pack, f *pack.Frame, failed failedParts, done partUser) {
 	all, extent := &c.reads.parts, pack.IndexExtent(p)
 	if f != nil {
 		extent = f.Extent()
 	}
 	key := partKey{*p, extent.Offset}
+	if short, known := failed[key]; known {
+		done(nil, short)
+		return
+	}
+	use := func(t *part, short *shortfall) {
+		if t == nil {
+			failed[key] = short
+		}
+		done(t, short)
+	}
 	if t := all.byKey[key]; t != nil && t.waiting == nil {
 		use(t, nil)
 		return

@@ -95,13 +95,15 @@ type request struct {
 	answers []wire.ShardAnswer
 	left    []int // the sections yet to be looked for
 	found   map[int]*pack.Section
+	failed  failedParts
 	bytes   int
 }
 
 // Complete fills in this node's shards for the answers that have none, where a pack has the section. It calls done at once if no pack can.
 // Only a search for lost batches is told wire.StorageUnreadable. Others hear that the node is busy, and try again.
 func (c *Core) Complete(from wire.NodeID, ask *wire.AskShards, search bool, answers []wire.ShardAnswer, done func()) {
-	r, names, q := &c.reads, ask.Sections, &request{ask: ask, search: search, answers: answers, found: map[int]*pack.Section{}}
+	r, names := &c.reads, ask.Sections
+	q := &request{ask: ask, search: search, answers: answers, found: map[int]*pack.Section{}, failed: failedParts{}}
 	for i := range answers {
 		if len(answers[i].Shards) == 0 && (len(c.looseOf(names[i].Slot)) > 0 || c.catalog.has(names[i].Slot)) {
 			q.left = append(q.left, i)
@@ -167,7 +169,7 @@ func (c *Core) lookUp(q *request, done func()) {
 			c.lookUp(q, done)
 			return
 		}
-		c.section(&packs[0], q.ask.Sections[i], func(s *pack.Section, read bool, short *shortfall) {
+		c.section(&packs[0], q.ask.Sections[i], q.failed, func(s *pack.Section, read bool, short *shortfall) {
 			if s != nil && !s.Absent() {
 				q.found[i], q.bytes, packs = s, q.bytes+len(s.Data), packs[:1]
 			} else if !read {
@@ -214,14 +216,14 @@ func (q *request) code(position uint8) {
 
 // section finds one by the place that the pack's own block gives its batch. So a pack of a lost log gives no other batch's section.
 // done gets nil if the pack has none, or could not be read.
-func (c *Core) section(p *wire.Pack, name wire.SectionName, done func(_ *pack.Section, read bool, _ *shortfall)) {
-	c.loadAt(p, pack.Blocks, wire.Place{Slot: name.Slot}, func(blocks *part, short *shortfall) {
+func (c *Core) section(p *wire.Pack, name wire.SectionName, failed failedParts, done func(_ *pack.Section, read bool, _ *shortfall)) {
+	c.loadAt(p, pack.Blocks, wire.Place{Slot: name.Slot}, failed, func(blocks *part, short *shortfall) {
 		if blocks == nil {
 			done(nil, false, short)
 		} else if place, ordered := blocks.places[name.Batch]; !ordered || name.Chain == pack.Blocks {
 			done(nil, true, nil)
 		} else {
-			c.loadAt(p, name.Chain, place, func(sections *part, short *shortfall) {
+			c.loadAt(p, name.Chain, place, failed, func(sections *part, short *shortfall) {
 				if sections == nil {
 					done(nil, false, short)
 				} else {

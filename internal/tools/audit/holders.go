@@ -68,7 +68,7 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 			})
 			unsaid := slices.DeleteFunc(slices.Clone(debtors), func(id wire.NodeID) bool { return !slices.Contains(s.unsaid, id) })
 			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, slices.Concat(untold, unsaid), slices.ContainsFunc(untold, s.isSilent))
-			if readers = append(readers, unsaid...); awaited {
+			if readers = slices.Concat(readers, unsaid, s.readers[name]); awaited {
 				k.addAll(name, coding)
 				continue
 			} else if len(readers) > 0 {
@@ -77,8 +77,7 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 			if len(holders)*dispersal.Kept(coding) < int(coding.Needed) {
 				continue
 			}
-			smallest := slices.MinFunc(b.Header.Sections, func(a, b wire.SectionRef) int { return cmp.Compare(a.Length, b.Length) })
-			section := wire.SectionName{Slot: name.Slot, Batch: b.Root, Chain: smallest.Chain}
+			section := smallestSection(name.Slot, b)
 			for _, index := range holders {
 				if id := nodes[index]; s.silent[id] {
 					k.add(name, (index+1)%coding.Shards)

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -93,6 +94,8 @@ type search struct {
 	silent  map[wire.NodeID]bool
 	striped pack.Shelves  // by the last answers
 	unsaid  []wire.NodeID // whose last answers may have left out a stripe
+	// readers may get a batch from a pack that they have not named (gone.go).
+	readers map[wire.LostBatch][]wire.NodeID
 	chains  map[wire.ChainID]*ChainLoss
 	open    map[uint8]int // by storage group: the span that its next lost batches extend
 	read    wire.Slot     // the last slot that was taken
@@ -157,6 +160,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 	}
 	asking.Wait()
 	lacking, through, s.striped, s.unsaid = debtors{}, s.newest, pack.Shelves{}, nil
+	told := unstriped{}
 	for i, id := range nodes {
 		answer, gone := answers[i], slices.Contains(s.gone, id)
 		if answer == nil {
@@ -167,7 +171,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		} else if gone {
 			return nil, 0, s.notGone(id)
 		}
-		if answer.More {
+		if told[id] = answer.Unstriped; answer.More {
 			through = min(through, max(answer.Through, from))
 		}
 		if s.striped.Add(id, answer.Striped); !answer.AllStriped && len(answer.Batches) > 0 {
@@ -176,6 +180,10 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		for _, b := range answer.Batches {
 			lacking[b] = append(lacking[b], id.Index)
 		}
+	}
+	through, err := s.addDoubted(ctx, lacking, told, spans.Of(from-1, through))
+	if err != nil {
+		return nil, 0, err
 	}
 	maps.DeleteFunc(lacking, func(b wire.LostBatch, seats []uint8) bool {
 		group, _ := s.n.Position(seats[0])
