@@ -11,7 +11,8 @@ A new genesis still has version 5, or 6 if it states quorums. Its first block sw
 | A genesis of version 7 | Installed clients of 0.5.0 and 0.6.0 could not read it, and no chain could begin with a program of 0.6.0 |
 | A first block that switches straight to 7 | Nothing tells the sequencers that the other nodes and the chains' programs know it |
 
-So a new network runs under version 6 for its first seconds, and for a day if one of its nodes never starts. A chain whose executors never start stays late, and what chains share waits with it. `status` names both.
+So a new network runs under version 6 for its first slots, and for a day if one of its nodes never starts. A chain whose executors never start stays late, and what chains share waits with it. `status` names both.
 
-The switches took four rounds of a second, and tests that counted the registry's changes raced them. A sequencer now tells its finding as soon as every seat has answered, which leaves two rounds.
-And whatever starts a whole new network, such as `up`, calls it ready only once its gateways have learnt of the last switch. `up` was ready after 3.1 and 3.5 s on a crowded machine, against 2.0 without that wait.
+The switches took four rounds of a second, and tests that counted the registry's changes raced them. Two tests of faults also paused executors at once, and so met version 6.
+A sequencer now begins a round with each switch of the log, and tells its finding as soon as every seat has answered. While the log has ordered no work, a node need not be fit yet, since nobody needs a way back. The switches then take the first few slots.
+And whatever starts a whole new network, such as `up`, calls it ready only once its gateways have learnt of the last switch.

@@ -34,7 +34,12 @@ func TestOnlyItsOwnStorageGroupIsSentABatchsSections(t *testing.T) {
 
 // Nodes of 0.6.0 drop a brief that a later release sends, so a log that they can still be part of has none on its links.
 func TestUntilTheLogLeavesVersion6ItsFollowersGetWholeOverviews(t *testing.T) {
-	w := newWorld(t, func(g *wire.Genesis) { g.Version = 6 })
+	var old *sim.Node
+	w := startShaped(t, sim.SmallShape, func(n *sim.Node) {
+		if n.ID.Role == wire.RoleStorage && old == nil {
+			old, n.Knows = n, 6
+		}
+	}, func(g *wire.Genesis) { g.Version = 6 })
 	whole := map[wire.Rules][]bool{}
 	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
 		if p, ok := m.(*wire.ProvenSlice); ok && to.ID.Role == wire.RoleGateway && len(p.Slice.Batches) > 0 {
@@ -43,10 +48,12 @@ func TestUntilTheLogLeavesVersion6ItsFollowersGetWholeOverviews(t *testing.T) {
 		}
 		return m
 	}
-	for range 2 {
-		w.commits(time.Second, w.send(add(1)))
-		w.Run(10 * time.Second) // in which the nodes find each other ready
-	}
+	w.commits(time.Second, w.submit(0, w.sign(time.Minute, add(1))))
+	old.Kill()
+	old.Knows = wire.NewestRules
+	require.NoError(t, old.Start())
+	w.Run(20 * time.Second) // in which the nodes find each other ready
+	w.commits(time.Second, w.submit(0, w.sign(time.Minute, add(1))))
 	require.Contains(t, whole[6], true)
 	require.NotContains(t, whole[6], false)
 	require.Contains(t, whole[7], false)

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/harborline/internal/core/fitness"
 	"harborline.example/harborline/internal/core/node"
+	"harborline.example/harborline/internal/protocol/ledger"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -25,6 +26,9 @@ const usualUpgradePatience = 24 * time.Hour
 type readiness struct {
 	cfg node.Config
 	own func(*wire.AskFitness) *wire.Fitness // this node's answer
+	// unused says that the log has ordered no work. Nobody then needs a way back, so a node counts before it is fit, and a new network has
+	// its newest rules by the time that it serves.
+	unused bool
 
 	rules   wire.Rules // the log's, when the round began
 	topics  []wire.ChainID
@@ -44,6 +48,13 @@ type finding struct {
 func newReadiness(cfg node.Config, own func(*wire.AskFitness) *wire.Fitness) *readiness {
 	return &readiness{
 		cfg: cfg, own: own, answers: map[wire.NodeID]wire.Fitness{}, quorumSince: map[wire.ChainID]time.Duration{}, found: map[uint8]finding{},
+	}
+}
+
+// stepped takes the state after each final slot. A switch of the log begins the round for the next at once.
+func (r *readiness) stepped(after *ledger.State) {
+	if r.unused = after.LastSlice(wire.Overview) == 0; r.rules != r.cfg.Network.Rules() {
+		r.tick()
 	}
 }
 
@@ -105,7 +116,7 @@ func (r *readiness) judge(topic wire.ChainID) bool {
 		ready, older := 0, 0
 		for _, seat := range layer.Seats {
 			answer, answered := r.answers[seat]
-			if answer.Knows >= wanted && answer.Fit {
+			if answer.Knows >= wanted && (answer.Fit || r.unused) {
 				ready++
 			} else if answered && answer.Knows < wanted {
 				older++
