@@ -12,7 +12,7 @@ One refused sample made a node unready, and two had it write a sound stripe agai
 - A reading goes on where a refusal has stopped it. Before, a stripe of 57 MB needed 16 answers in a row to be read back, which at 35% of refusals is one try in 1,000 (by arithmetic).
 - A file that is refused 24 times, each time just before a like read is answered, is `unreadable`. The node writes it again, which mends a bad sector. It does not tell its group, since a class that needs a restore looks the same.
 - A broken pack counts again once as many members hold it as its certificate needed.
-- The search for lost batches took a node's list of stripes as complete. That of 0.6.0 is not, nor is it if the bucket refuses lists. A node now says `AllStriped`, and any other is asked to read.
+- The search for lost batches, and a recovery, took a node's list of stripes as complete. That of 0.6.0 is not, nor is it if the bucket refuses lists. A node now says `AllStriped`, and any other is asked to read.
 - Under Intelligent-Tiering each list made a node unready, and each probe moved a stripe to the dearest tier. Both now peek.
 
 **Tests.** `packing/refusal_test.go`, and `TestTheSilenceOfAnEarlierReleaseLosesNoBatch`. The simulator's archives now also refuse calls at random.

@@ -66,9 +66,8 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 			debtors := slices.DeleteFunc(slices.Clone(s.n.Group(coding.Group).Nodes), func(id wire.NodeID) bool {
 				return !slices.Contains(lacking[name], id.Index)
 			})
-			unsaid := slices.DeleteFunc(slices.Clone(debtors), func(id wire.NodeID) bool { return !slices.Contains(s.unsaid, id) })
-			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, slices.Concat(untold, unsaid), slices.ContainsFunc(untold, s.isSilent))
-			if readers = slices.Concat(readers, unsaid, s.readers[name]); awaited {
+			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, untold, slices.ContainsFunc(untold, s.isSilent))
+			if readers = slices.Concat(readers, s.readers[name]); awaited {
 				k.addAll(name, coding)
 				continue
 			} else if len(readers) > 0 {

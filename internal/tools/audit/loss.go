@@ -92,8 +92,7 @@ type search struct {
 	newest  wire.Slot
 	gone    []wire.NodeID
 	silent  map[wire.NodeID]bool
-	striped pack.Shelves  // by the last answers
-	unsaid  []wire.NodeID // whose last answers may have left out a stripe
+	striped pack.Shelves // by the last answers
 	// readers may get a batch from a pack that they have not named (gone.go).
 	readers map[wire.LostBatch][]wire.NodeID
 	chains  map[wire.ChainID]*ChainLoss
@@ -159,7 +158,7 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		asking.Go(func() { answers[i] = s.Debts(ctx, id, from) })
 	}
 	asking.Wait()
-	lacking, through, s.striped, s.unsaid = debtors{}, s.newest, pack.Shelves{}, nil
+	lacking, through, s.striped = debtors{}, s.newest, pack.Shelves{}
 	told := unstriped{}
 	for i, id := range nodes {
 		answer, gone := answers[i], slices.Contains(s.gone, id)
@@ -174,9 +173,8 @@ func (s *search) debts(ctx context.Context, from wire.Slot) (lacking debtors, th
 		if told[id] = answer.Unstriped; answer.More {
 			through = min(through, max(answer.Through, from))
 		}
-		if s.striped.Add(id, answer.Striped); !answer.AllStriped && len(answer.Batches) > 0 {
-			s.unsaid = append(s.unsaid, id)
-		}
+		group, _ := s.n.Position(id.Index)
+		s.striped.Add(id, group, answer)
 		for _, b := range answer.Batches {
 			lacking[b] = append(lacking[b], id.Index)
 		}

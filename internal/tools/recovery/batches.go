@@ -115,7 +115,7 @@ func (d debts) batchesOf(slot wire.Slot) []wire.LostBatch {
 // askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many.
 func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 	const maxLists = 32
-	told, group := debts{group: gap.Group, seats: map[wire.LostBatch]wire.MemberSet{}, striped: pack.Shelves{}}, s.End.Network.Group(gap.Group)
+	told, group := debts{group: gap.Group, seats: map[wire.LostBatch]wire.MemberSet{}}, s.End.Network.Group(gap.Group)
 	for _, node := range s.running(wire.RoleStorage) {
 		if !slices.Contains(group.Nodes, node.ID) {
 			continue
@@ -127,7 +127,7 @@ func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 				break
 			}
 			listed = listed || list.Through != 0
-			told.striped.Add(node.ID, list.Striped)
+			told.striped.Add(node.ID, gap.Group, list)
 			for _, b := range list.Batches {
 				seats := told.seats[b]
 				seats.Add(node.ID.Index)

@@ -68,3 +68,16 @@ func TestAPlanCutsNoSlotsThatArchivesWhichFailMayHave(t *testing.T) {
 		require.Equal(t, c.kept, s.kept(recovery.Wishes{}), name)
 	}
 }
+
+func TestAPlanCutsNoSlotsForStripesThatAnEarlierReleaseLeavesOut(t *testing.T) {
+	s := newStage(t)
+	s.restore(700)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+	s.stand(1, 300, 700)
+	s.save(1, 250)
+	s.stripes, s.reading, s.earlier = 12, wire.StorageBusy, true
+	require.Equal(t, 700, s.kept(recovery.Wishes{}))
+
+	s.stripes = 0
+	require.Equal(t, 300, s.kept(recovery.Wishes{}))
+}

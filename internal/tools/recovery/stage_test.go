@@ -34,6 +34,7 @@ type stage struct {
 	stripes int                  // so many of the last storage nodes have a stripe of a pack of all slots, which has no certificate
 	waived  []wire.LostSpan      // were given up, and storage still lacks them
 
+	earlier          bool              // storage nodes name no stripe, as those of 0.6.0 that could not read theirs
 	otherLog, rotten bool              // that pack has other batches, or cannot be read
 	failing          int               // so many of the first storage nodes have archives that refuse reads
 	listsFail        bool              // and lists
@@ -147,7 +148,7 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				answers[i] = new(wire.LastBatch) // a lie
 			}
 		case *wire.AskLacked: // one in each slot past the complete ones and in each that was given up, in short lists
-			state, list := s.nodes[node.Member], &wire.Debts{Through: q.From + 49}
+			state, list := s.nodes[node.Member], &wire.Debts{Through: q.From + 49, AllStriped: !s.earlier}
 			last := state.Complete + wire.Slot(state.Owed)
 			for slot := max(q.From, state.Complete+1); slot <= min(last, list.Through); slot++ {
 				list.Batches = append(list.Batches, wire.LostBatch{Slot: slot})
@@ -157,7 +158,7 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				continue
 			}
 			answers[i], list.More = list, state.Owed > 0 && last > list.Through
-			if int(node.ID.Index) >= s.network.Storage().Size()-s.stripes && len(list.Batches) > 0 {
+			if int(node.ID.Index) >= s.network.Storage().Size()-s.stripes && len(list.Batches) > 0 && !s.earlier {
 				list.Striped = []wire.Pack{{Coding: wire.Coding{Needed: 7, Shards: 12}, First: 1, Last: lastSlot}}
 			}
 			for _, span := range s.waived {
