@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/app/internal/appjson"
+	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/quirk"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -91,10 +92,14 @@ func (p *program) declareAnswers() {
 }
 
 func (p *program) answer(ctx *Context, q question) (None, error) {
+	query := p.steady[q.Query]
+	if q.Query == authority.HeirsQuery && !quirk.Of(ctx).OwnersBequeath {
+		query = steadyOf(origin{}, digestHeirs)
+	}
 	switch {
 	case ctx.evm.ChainID != 0:
 		return None{}, ErrUnknownMethod.Withf("on an EVM chain any contract can read another, and send a message")
-	case p.steady[q.Query] == nil:
+	case query == nil:
 		return None{}, ErrUnknownMethod.Withf("the chain has no steady query %+.64q", q.Query)
 	case slices.ContainsFunc(ctx.begun, func(call wire.LegCall) bool { return call.Method != AnswerCall }):
 		return None{}, ErrBadArguments.Withf("answers come before their leg's other calls")
@@ -103,7 +108,7 @@ func (p *program) answer(ctx *Context, q question) (None, error) {
 	case len(q.Args) > wire.MaxMessageBytes || len(q.Field) > wire.MaxNameBytes:
 		return None{}, ErrTooLarge.Withf("a question must fit a message")
 	}
-	asked, answer, err := p.steady[q.Query](ctx, q.Args)
+	asked, answer, err := query(ctx, q.Args)
 	if err != nil {
 		return None{}, err
 	}

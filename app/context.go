@@ -51,6 +51,7 @@ type View struct {
 	readTime bool
 	capsKeys bool // as Invocation.CapsKeys
 	inherits bool // as Invocation.Inherits
+	heritage *Heritage
 	bounded  bool // by MaxKeysPerCall
 	memory   *memory
 	open     *openRun // nil unless the call's bundle has open amounts

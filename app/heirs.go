@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/quirk"
 )
@@ -39,8 +41,8 @@ func (a *Application) GuardInheritance(check func(*View) error) {
 
 // takeBequest is the call authority.Inherit. The host has seen that the chain's owner has signed it.
 //
-// On a closed chain nobody has changed keys yet, so it replaces what an unfinished list has left. On an open one it passes over
-// each account that has an entry.
+// On a closed chain nobody has changed keys yet, so it replaces what an unfinished list has left. An open one may hold what its
+// owner would like to take, so there each account needs mayInherit.
 func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 	count := uint64(len(b.Heirs))
 	if ctx.evm.ChainID != 0 {
@@ -57,8 +59,12 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 	}
 	var given []Account
 	for _, heirs := range b.Heirs {
-		if !closed && ctx.getOwn(authority.EntryKey(heirs.Account)) != nil {
-			continue
+		if !closed {
+			if may, err := mayInherit(ctx, heirs); err != nil {
+				return None{}, err
+			} else if !may {
+				continue
+			}
 		}
 		if err := storeHeirs(ctx, heirs); err != nil {
 			return None{}, err
@@ -77,6 +83,57 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 	return None{}, nil
 }
 
+// Heritage is what a host knows of the keys that an open chain may inherit.
+type Heritage struct {
+	Witness ChainID // the older chain that must confirm them, or 0
+	// InGenesis returns the keys that the chain's genesis data gave an account. Like a Host's methods, it halts if it cannot tell.
+	InGenesis func(Account) (_ authority.Heirs, listed bool)
+}
+
+var errNoWitness = ErrNotAuthorized.Withf(`an open chain takes keys only on the older chain's word: use this release's "harborline chain inherit"`)
+
+// mayInherit wants the older chain's answer for the keys. It reports whether they would be news to an account that has never changed
+// its keys here: one without an entry, or with the very keys that the genesis data gave it.
+func mayInherit(ctx *Context, heirs authority.Heirs) (bool, error) {
+	stored := ctx.getOwn(authority.EntryKey(heirs.Account))
+	if quirk.Of(ctx).OwnersBequeath {
+		return stored == nil, nil
+	} else if ctx.heritage == nil || !slices.Contains(ctx.chains, ctx.heritage.Witness) {
+		return false, errNoWitness
+	}
+	var confirmed sig.Hash
+	if err := ctx.ReceiveAnswer(ctx.heritage.Witness, authority.HeirsQuery, KeyHolder{heirs.Account}, &confirmed); err != nil {
+		return false, err
+	} else if confirmed != heirs.Digest() {
+		return false, ErrNotAuthorized.Withf("the older chain has other keys for %s", heirs.Account)
+	} else if stored == nil {
+		return !heirs.AreFirstKey(), nil
+	}
+	first, listed := ctx.heritage.InGenesis(heirs.Account)
+	if !listed {
+		return false, nil
+	}
+	now := authority.Decode(heirs.Account, stored)
+	return hasOnly(&now, first) && !hasOnly(&now, heirs), nil
+}
+
+// hasOnly reports whether an entry has the grants that storeHeirs would give it.
+func hasOnly(entry *authority.Entry, heirs authority.Heirs) bool {
+	return slices.EqualFunc(entry.Grants, grantsOf(heirs), func(has authority.Grant, g Grant) bool {
+		return has.Key == g.Key && roles[has.Role] == g.Role
+	})
+}
+
+// digestHeirs is authority.HeirsQuery. An account without an entry says nothing, since its first key may have been replaced elsewhere.
+func digestHeirs(v *View, h KeyHolder) (sig.Hash, error) {
+	stored := v.getOwn(authority.EntryKey(h.Account))
+	if stored == nil {
+		return sig.Hash{}, ErrBadArguments.Withf("%s has never changed its keys on this chain", h.Account)
+	}
+	entry := authority.Decode(h.Account, stored)
+	return entry.Heirs(h.Account).Digest(), nil
+}
+
 // inheritKeys stores the keys that genesis data has from an older chain, and returns the application's part of the data.
 func inheritKeys(ctx *Context, data []byte) ([]byte, error) {
 	if quirk.Of(ctx).NoHeirs {
@@ -91,19 +148,22 @@ func inheritKeys(ctx *Context, data []byte) ([]byte, error) {
 	return rest, err
 }
 
-func storeHeirs(ctx *Context, heirs authority.Heirs) error {
-	if len(heirs.Owners)+len(heirs.Recovery) > authority.MaxKeys {
-		return errManyKeys
-	}
-	var grants []Grant
+func grantsOf(heirs authority.Heirs) (grants []Grant) {
 	for _, key := range heirs.Owners {
 		grants = append(grants, Grant{Key: key, Role: OwnerKey})
 	}
 	for _, key := range heirs.Recovery {
 		grants = append(grants, Grant{Key: key, Role: RecoveryKey})
 	}
+	return grants
+}
+
+func storeHeirs(ctx *Context, heirs authority.Heirs) error {
+	if len(heirs.Owners)+len(heirs.Recovery) > authority.MaxKeys {
+		return errManyKeys
+	}
 	before, e := ctx.keysOf(heirs.Account), keyEdit{ctx: ctx}
-	for _, g := range grants {
+	for _, g := range grantsOf(heirs) {
 		if err := e.add(g); err != nil {
 			return err
 		}

@@ -56,6 +56,7 @@ type Invocation struct {
 	Values    []uint64     // of the amounts, by position, or nil if the leg cannot know them; its own are ignored
 	Earlier   []Machine    // the versions that the chain has run before
 	Inherits  bool         // the chain is closed until its owner has sent the keys that its accounts inherit
+	Heritage  *Heritage    // for the call that brings such keys
 	Straddles bool         // the call was ordered before version 6 of the rules, so its bundle's other legs may have run under earlier ones
 	Forfeits  bool         // the chain follows its admitted verdicts, so a leg runs only once its bundle has committed
 	Doubted   wire.Time    // for an errand's end: what DoubtKey has
@@ -209,7 +210,7 @@ func newContext(host Host, in Invocation, fuel int64) *Context {
 	*ctx = Context{
 		View: View{
 			host: host, chain: in.Chain, time: in.Time, evm: in.EVM, fuel: fuel, earlier: in.Earlier, memory: kept,
-			capsKeys: in.CapsKeys, inherits: in.Inherits,
+			capsKeys: in.CapsKeys, inherits: in.Inherits, heritage: in.Heritage,
 		},
 		signer: in.Signer, key: in.Key, session: in.Session, messages: in.Messages, chains: in.Chains, decider: in.Decider, ration: in.Ration,
 		straddles: in.Straddles, limited: in.Limited, forfeits: in.Forfeits, doubted: in.Doubted,

@@ -19,7 +19,7 @@ the registration is in that list. The command that makes a later one reads the r
 These were settled by argument, and the losers were not built.
 
 **Cost.** The older chain's whole history is always read. Before, a count of retirements could spare that, but no count covers the recovery keys of old slots.
-Whoever submits a registration without the owner's key leaves a step to the owner. And the owner of a later chain can name the keys of an account that never changed them there. An event puts that call in the account's history.
+Whoever submits a registration without the owner's key leaves a step to the owner. And the owner of a later chain could name the keys of an account that never changed them there, [until version 7](bugs/inherit-leaves-a-replaced-key.md).
 
 **A wrong guess.** A second `chain submit` was taken to be harmless. But the first one's calls make the chain owe a report, so until its executors start it is soon shed, and the second failed as `chain_lagging`. Only a busy machine left enough time
 between the two. That refusal now ends the command as a success does, with the step to take if the chain stays closed.

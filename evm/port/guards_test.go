@@ -144,7 +144,7 @@ func TestAFullStateKeepsNoExitInPlace(t *testing.T) {
 		require.NoError(t, err)
 		overlay := resolve.NewOverlay(state)
 		host := &meter{Host: overlay}
-		result := a.DecodeCall(method, text).Run(host, app.Invocation{Chain: 1, Signer: signer})
+		result := a.DecodeCall(method, text).Run(host, app.Invocation{Chain: 1, Signer: signer, Inherits: true})
 		require.Nil(t, result.Err)
 		state.Apply(overlay.Writes())
 		return host.excess, result.Events

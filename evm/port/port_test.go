@@ -52,13 +52,13 @@ func newWorldUnder(t *testing.T, rules wire.Rules) *world {
 }
 
 // newEmptyWorld has a port that has taken no entry.
-func newEmptyWorld(t *testing.T, rules wire.Rules) *world {
+func newEmptyWorld(t *testing.T, rules wire.Rules, heirs ...authority.Heirs) *world {
 	w := &world{Network: apptest.New(t), t: t, books: books.New(), next: 1, now: apptest.Start}
 	data, err := json.Marshal(map[string]any{"version": 1, "app": port.Setting{
 		EthereumID: 1, Contract: contract, Wardens: wardens, Threshold: 5, PauseSeconds: 6 * 3600,
 	}})
 	require.NoError(t, err)
-	w.port, w.other = w.Add("port", port.New().Under(rules), data), w.Add("other", payments.New().Under(rules), fmt.Appendf(nil,
+	w.port, w.other = w.Add("port", port.New().Under(rules), authority.WithHeirs(data, heirs)), w.Add("other", payments.New().Under(rules), fmt.Appendf(nil,
 		`{"version":1,"assets":[{"symbol":"gold","issuer":%q}]}`, bob.Account()))
 	return w
 }
@@ -299,16 +299,19 @@ func (w *world) inherit(account, key app.Account) *apptest.Outcome {
 func TestTheChainsOwnerCannotNameTheKeysOfAPortThatIsInUse(t *testing.T) {
 	w, thief := newWorld(t), apptest.Account("thief")
 	w.enter(deposit(ann.Account(), 100))
-	w.inherit(ann.Account(), thief).MustFail(app.ErrNotAuthorized)
+	refused := w.inherit(ann.Account(), thief)
+	refused.MustFail(app.ErrNotAuthorized)
+	require.ErrorContains(t, refused.Err, "before it takes its first entry")
 	w.submit(w.port.Call(thief, port.CallWithdraw, port.Withdrawal{Asset: usdc, Amount: 100, To: bob}).For(ann.Account())).MustFail(app.ErrNotAuthorized)
 }
 
 func TestInheritedKeysActNeitherAsWardensNorAsTheIssuer(t *testing.T) {
-	w, thief := newEmptyWorld(t, wire.NewestRules), apptest.Account("thief")
-	issuer := app.Account(sha256.Sum256([]byte("harborline/port/issuer/1")))
+	thief, issuer := apptest.Account("thief"), app.Account(sha256.Sum256([]byte("harborline/port/issuer/1")))
+	var heirs []authority.Heirs
 	for _, account := range []app.Account{wardens[6].Account(), issuer, ann.Account()} {
-		w.inherit(account, thief).MustCommit()
+		heirs = append(heirs, authority.Heirs{Account: account, Owners: []app.Account{thief}})
 	}
+	w := newEmptyWorld(t, wire.NewestRules, heirs...)
 	w.enter(port.Entry{Kind: port.Token, Token: token, Symbol: "usdc", Amount: dailyCap})
 	w.state()
 	require.Equal(t, issuer, apptest.Query[bank.Supply](w.port, bank.QueryAssetSupply, bank.SupplyQuestion{Asset: usdc}).Issuer)

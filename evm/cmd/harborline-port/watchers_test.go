@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
@@ -24,7 +26,6 @@ import (
 	"harborline.example/harborline/evm/port/ethereum"
 	"harborline.example/harborline/evm/port/watch"
 	"harborline.example/harborline/internal/process/daemon"
-	"harborline.example/harborline/internal/protocol/authority"
 )
 
 func (r *rig) isReady(address string) bool {
@@ -130,16 +131,20 @@ func TestWardensReviewAWalletThatInheritedOtherKeys(t *testing.T) {
 	r := newRig(t)
 	r.connect()
 	account := ethereum.AddressOf(user(1)).Account()
-	bequest := authority.Bequest{Total: 1, Heirs: []authority.Heirs{{Account: account, Owners: []app.Account{ethereum.AddressOf(user(2)).Account()}}}}
-	r.until("the port has inherited the keys", func() bool {
-		_, _ = r.client.Refresh(t.Context()) // the build fails without it
-		s, err := client.Build(r.client.Network(), client.Draft{Legs: []client.Leg{{Chain: "port", Method: authority.Inherit, Args: bequest}}}, client.NewKey(anaSeed))
-		if err != nil {
-			return false
-		}
-		o, err := r.client.Submit(t.Context(), s)
-		return err == nil && o.Committed()
-	})
+	change := app.KeyChange{RemoveAll: true, Add: []app.Grant{{Key: ethereum.AddressOf(user(2)).Account(), Role: app.OwnerKey}}}
+	s, err := client.Build(r.client.Network(), client.Draft{Legs: []client.Leg{{Chain: "payments", Signer: account, Method: app.SetKeysCall, Args: change}}})
+	require.NoError(t, err)
+	text, err := s.TypedData(account)
+	require.NoError(t, err)
+	var typed apitypes.TypedData
+	require.NoError(t, json.Unmarshal(text, &typed))
+	digest, _, err := apitypes.TypedDataAndHash(typed)
+	require.NoError(t, err)
+	require.NoError(t, s.AddEthereumSignature(account, ethereum.Sign(user(1), common.Hash(digest))))
+	replaced, err := r.client.Submit(t.Context(), s)
+	require.NoError(t, err)
+	require.True(t, replaced.Committed())
+	r.run(r.path("harborline"), "chain", "inherit", "port")
 	r.watch("warden", "warden-0", 0)
 	r.until("the warden has reviewed it", func() bool {
 		page, err := r.client.History(t.Context(), "port", client.HistoryOptions{Account: account})

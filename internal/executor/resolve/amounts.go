@@ -43,6 +43,9 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run := app.Invocation{Chain: c.cfg.Chain, Time: in.time, Signer: it.signer, Messages: it.messages, Inherits: c.cfg.Inherits}
 	run.Chains, run.Decider, run.Straddles = it.chains, it.decider, it.place.Slot < c.cfg.Sixth && c.slot >= c.cfg.Sixth
 	run.Forfeits, run.Doubted = c.heedsErrandsInForfeit(), it.doubted
+	if c.bequeaths(it) {
+		run.Heritage = &app.Heritage{Witness: c.cfg.Witness, InGenesis: c.heirsInGenesis}
+	}
 	if a := it.agent; a != nil {
 		run.Signer, run.Key, run.Session, run.Limited = a.account, a.key, a.role.IsSession(), a.role == authority.LimitedSession
 	}

@@ -49,6 +49,17 @@ func (c *Chain) bequeaths(it *item) bool {
 	return it.method == authority.Inherit && !c.quirks().NoBequests
 }
 
+// heirsInGenesis stops the replica if the data cannot be read, as its state would.
+func (c *Chain) heirsInGenesis(account app.Account) (heirs authority.Heirs, listed bool) {
+	var all map[app.Account]authority.Heirs
+	if c.cfg.GenesisHeirs != nil && c.guard.err == nil {
+		all, c.guard.err = c.cfg.GenesisHeirs()
+	}
+	c.guard.haltIfFailed()
+	heirs, listed = all[account]
+	return heirs, listed
+}
+
 var notTheOwner = reasonOf(app.ErrNotAuthorized.Withf("only the owner of a chain that was registered after the genesis sends inherited keys"))
 
 // awaitsKeys reports whether the chain is closed, and waits for the keys that its accounts inherit.

@@ -169,6 +169,9 @@ func (c *Chain) waitedPastItsTurn(it *item) bool {
 func (c *Chain) takesHolds(it *item) bool { return it.isLeg() && it.decider != c.cfg.Chain }
 
 func (c *Chain) holdsAnyKeyFor(it *item) bool {
+	if c.bequeaths(it) && !c.quirks().OwnersBequeath { // the older chain's leg has to decide, and only this chain's owner signs
+		return true
+	}
 	return !c.cfg.Contended || it.changesKeys() || !slices.ContainsFunc(it.chains, func(chain wire.ChainID) bool {
 		return chain != c.cfg.Chain && !slices.Contains(c.cfg.HoldsFor, chain)
 	})

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/speculate"
+	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -95,6 +96,9 @@ func (c *Chain) itemToGuess(it *item) speculate.Call {
 }
 
 func (c *Chain) callToGuess(in app.Invocation, decoded app.Runnable, leg *wire.Leg) speculate.Call {
+	if leg.Method == authority.Inherit { // it may read the genesis data, which only the chain's own goroutine can
+		return speculate.Call{}
+	}
 	if len(in.Messages) == 0 {
 		in.Messages = nil
 	}

@@ -1,7 +1,10 @@
 package resolve_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"io/fs"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +12,9 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/inherit"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 // In these stories this sender owns the chain.
@@ -61,9 +66,10 @@ func TestAClosedChainOpensOnlyWithItsOwnersWholeList(t *testing.T) {
 	s.requireCommit(s.tx(2, set(0, 7)))
 }
 
-func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.T) {
+func TestAnOpenChainTookItsOwnersWordUnderVersion6(t *testing.T) {
 	s := newStory(t, ownedByFounder)
-	s.under(wire.NewestRules)
+	s.under(6)
+	s.digests = pinned.Sum(t, 6)
 	s.requireCommit(s.tx(2).changing(newOwner(6)))
 	s.requireCommit(s.tx(1, set(0, 5)))
 	s.tx(founder).bequeathing(9, 0, 2, 1, 7)
@@ -71,6 +77,151 @@ func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.
 	s.requireRefusal(s.tx(1, set(0, 6)), app.ErrNotAuthorized)
 	s.requireCommit(s.tx(7, set(0, 7)).forKeeper())
 	s.requireCommit(s.tx(2, set(0, 8)))
+	s.replaceOn(witness, 3, 3, 7)
+	require.NotEmpty(t, s.ends(s.confirming(witness, ownedBy(3, 7))))
+}
+
+// witness is the older chain.
+const witness = 2
+
+func ownedBy(account, owner byte) authority.Heirs {
+	return authority.Heirs{Account: app.Account{account}, Owners: []app.Account{{owner}}}
+}
+
+// newOpenStory has a chain 1 that is open, and whose genesis data has given keys.
+func newOpenStory(t *testing.T, edit func(*resolve.Config), first ...authority.Heirs) *story {
+	s := newStory(t, ownedByFounder, func(c *resolve.Config) {
+		if c.Chain != 1 {
+			return
+		}
+		c.Witness, c.GenesisHeirs = witness, func() (map[app.Account]authority.Heirs, error) {
+			all := map[app.Account]authority.Heirs{}
+			for _, heirs := range first {
+				all[heirs.Account] = heirs
+			}
+			return all, nil
+		}
+		if edit != nil {
+			edit(c)
+		}
+	})
+	s.under(wire.NewestRules)
+	writes, err := resolve.Genesis(app.New("empty", 1), 1, authority.WithHeirs(nil, first))
+	require.NoError(t, err)
+	s.chains[1].dense.state.Apply(writes)
+	s.chains[1].sparse.state.Apply(writes)
+	return s
+}
+
+// replaceOn makes a key the only owner of an account on one chain.
+func (s *story) replaceOn(chain wire.ChainID, account, signer, owner byte) {
+	args, _ := json.Marshal(app.KeyChange{RemoveAll: true, Add: newOwner(owner).Add})
+	s.send(signer, 0, legs{chain: nil}).edit = func(l *wire.Leg) { l.Method, l.Args, l.Account = app.SetKeysCall, args, &app.Account{account} }
+	s.run(1)
+}
+
+// confirming sends the founder's bundle in which a chain is to confirm an account's keys.
+func (s *story) confirming(from wire.ChainID, heirs authority.Heirs) *submission {
+	return s.claiming(from, heirs, heirs)
+}
+
+// claiming asks for one list of keys to be confirmed, and sends another.
+func (s *story) claiming(from wire.ChainID, confirmed, sent authority.Heirs) *submission {
+	sub := s.send(founder, from, legs{1: nil, from: nil})
+	sub.header.Messages = []wire.LegMessage{{From: from, To: 1, Data: inherit.Answer(confirmed)}}
+	sub.id, sub.scripts[from] = sub.header.ID(), script{Ops: []op{set(0, 1)}} // which tells the legs apart
+	asking, _ := json.Marshal(sub.scripts[from])
+	sub.edit = func(l *wire.Leg) {
+		if bytes.Equal(l.Args, asking) {
+			l.Signer, l.Method = app.Account{99}, app.AnswerCall
+			l.Args, _ = json.Marshal(app.Question{To: 1, Query: authority.HeirsQuery, Args: app.KeyHolder{Account: confirmed.Account}})
+		} else {
+			l.Method = authority.Inherit
+			l.Args, _ = json.Marshal(authority.Bequest{Total: 1, Heirs: []authority.Heirs{sent}})
+		}
+	}
+	return sub
+}
+
+func (s *story) reasonOf(sub *submission) wire.Reason {
+	s.t.Helper()
+	at := slices.IndexFunc(s.chains[1].history, func(f final) bool { return f.ID == sub.id })
+	require.NotEqual(s.t, -1, at, "no outcome")
+	return s.chains[1].history[at].Reason
+}
+
+// ends runs a bundle to its end, and returns the name of its refusal, if any.
+func (s *story) ends(sub *submission) string {
+	s.t.Helper()
+	s.run(4)
+	reason := s.reasonOf(sub)
+	require.Equal(s.t, reason.Name == "", reason.Cause == wire.Committed, "%+v", reason)
+	return reason.Name
+}
+
+// requireOwner wants only one of some keys to act for an account on chain 1.
+func (s *story) requireOwner(account, owner byte, others ...byte) {
+	s.t.Helper()
+	as := func(key byte) *submission {
+		sub := s.tx(key, set(0, 5))
+		if key != account {
+			sub.edit = func(l *wire.Leg) { l.Account = &app.Account{account} }
+		}
+		return sub
+	}
+	s.requireCommit(as(owner))
+	for _, key := range others {
+		s.requireRefusal(as(key), app.ErrNotAuthorized)
+	}
+}
+
+func TestAnOpenChainsOwnerCannotTakeAnAccount(t *testing.T) {
+	s := newOpenStory(t, nil, ownedBy(3, 8))
+	s.replaceOn(witness, 1, 1, 7)
+	s.replaceOn(3, 1, 1, founder) // as a chain of the founder's own would claim
+	for _, account := range []byte{1, 2, 3} {
+		s.requireRefusal(s.tx(founder).bequeathing(9, 0, 1, account, founder), app.ErrNotAuthorized)
+		require.NotEmpty(t, s.ends(s.confirming(witness, ownedBy(account, founder))))
+	}
+	require.Equal(t, app.ErrNotAuthorized.Code, s.ends(s.confirming(3, ownedBy(1, founder))))
+	require.Equal(t, app.ErrNotAuthorized.Code, s.ends(s.claiming(witness, ownedBy(1, 7), ownedBy(1, founder))))
+	require.Equal(t, app.ErrMessages.Code, s.ends(s.claiming(witness, ownedBy(1, 7), ownedBy(2, 7))))
+	require.NotEmpty(t, s.ends(s.confirming(witness, ownedBy(3, 3))), "the older chain knows nothing of it, so its first key stays retired")
+	s.requireOwner(1, 1, founder)
+	s.requireOwner(2, 2, founder, 7)
+	s.requireOwner(3, 8, founder, 3)
+}
+
+func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.T) {
+	for _, contended := range []bool{false, true} {
+		s := newOpenStory(t, func(c *resolve.Config) { c.Contended = contended }, ownedBy(3, 8), ownedBy(4, 8), ownedBy(10, 8))
+		s.replaceOn(1, 2, 2, 6)
+		s.replaceOn(1, 4, 8, 6)
+		for _, account := range []byte{1, 2, 3, 4} {
+			s.replaceOn(witness, account, account, 7)
+			require.Empty(t, s.ends(s.confirming(witness, ownedBy(account, 7))))
+		}
+		s.replaceOn(witness, 10, 10, 8)
+		s.replaceOn(witness, 10, 8, 10)
+		require.Empty(t, s.ends(s.confirming(witness, ownedBy(10, 10))))
+		require.NoError(t, s.chains[1].restore(s.slot))
+
+		s.requireOwner(1, 7, 1)
+		s.requireOwner(2, 6, 2, 7)
+		s.requireOwner(3, 7, 3, 8) // the key of the genesis data is out
+		s.requireOwner(4, 6, 4, 7, 8)
+		s.requireOwner(10, 10, 8)
+	}
+}
+
+func TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys(t *testing.T) {
+	s := newOpenStory(t, func(c *resolve.Config) {
+		c.GenesisHeirs = func() (map[app.Account]authority.Heirs, error) { return nil, fs.ErrNotExist }
+	}, ownedBy(3, 8))
+	s.replaceOn(witness, 3, 3, 7)
+	s.confirming(witness, ownedBy(3, 7))
+	s.run(1)
+	require.ErrorIs(t, s.chains[1].stopped, resolve.ErrUnreadable)
 }
 
 func TestOldSlotsKnowNoInheritedKeys(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/base/merkle"
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -41,11 +42,12 @@ type Config struct {
 	HoldsFor   []wire.ChainID // as in wire.Chain
 	StateLimit uint64         // as in wire.Chain
 	EVM        wire.EVMOptions
-	DrillEVMID uint64      // as wire.Network gives it
-	Suspended  bool        // every call that the slot orders aborts
-	Inherits   bool        // it is closed until its owner has sent the keys that its accounts inherit
-	Owner      app.Account // who may send such keys, or zero if nobody may
-	Shared     wire.Rules  // that all chains have, if those are older than App's; or else zero
+	DrillEVMID uint64       // as wire.Network gives it
+	Suspended  bool         // every call that the slot orders aborts
+	Inherits   bool         // it is closed until its owner has sent the keys that its accounts inherit
+	Owner      app.Account  // who may send such keys, or zero if nobody may
+	Witness    wire.ChainID // on whose word it takes such keys once it is open, or 0
+	Shared     wire.Rules   // that all chains have, if those are older than App's; or else zero
 	Limits     Limits
 	KeyCap     KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
@@ -53,6 +55,8 @@ type Config struct {
 	// Forfeit is the slot that admitted a checkpoint by which the chain may have to follow its verdicts now (forfeit.go), or 0.
 	Forfeit      wire.Slot
 	ForfeitRules wire.Rules // the chain's in that slot
+	// GenesisHeirs, if not nil, returns the keys that the genesis data gives accounts. Its error is like that of a Store.
+	GenesisHeirs func() (map[app.Account]authority.Heirs, error)
 	// Running, if not nil, is told of each run. No result depends on it.
 	Running *Running
 	// Trace, if not nil, records the runs of one call.

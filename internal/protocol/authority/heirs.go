@@ -18,6 +18,10 @@ const EventInherited = "_inherited"
 // RetirementsQuery takes nothing, and returns the counter at RetiredKey for the whole chain.
 const RetirementsQuery = "_retirements"
 
+// HeirsQuery is a steady query that takes an account, and returns the Digest of what its entry passes on. It fails for an account
+// that has no entry. An open chain takes keys only with that answer from the older one, in the same bundle.
+const HeirsQuery = "_heirs"
+
 // A chain that inherits keys is closed while it has nothing at OpenedKey. Meanwhile ProgressKey says how much of a list has come.
 var (
 	OpenedKey   = prefix + "o"
@@ -40,6 +44,35 @@ type Heirs struct {
 	Account  sig.PublicKey   `json:"account"`
 	Owners   []sig.PublicKey `json:"owners,omitempty"`
 	Recovery []sig.PublicKey `json:"recovery,omitempty"`
+}
+
+// Heirs is what an account's entry passes on. While its first key is an owner, that is its only one. Sessions are never passed on,
+// since their methods and caps are for one chain.
+func (e *Entry) Heirs(account sig.PublicKey) Heirs {
+	heirs := Heirs{Account: account}
+	for _, g := range e.Grants {
+		switch g.Role {
+		case Owner:
+			heirs.Owners = append(heirs.Owners, g.Key)
+		case Recovery:
+			heirs.Recovery = append(heirs.Recovery, g.Key)
+		}
+	}
+	if slices.Contains(heirs.Owners, account) {
+		heirs.Owners = []sig.PublicKey{account}
+	}
+	return heirs
+}
+
+// AreFirstKey reports whether they say no more than the lack of an entry does.
+func (h Heirs) AreFirstKey() bool {
+	return len(h.Recovery) == 0 && slices.Equal(h.Owners, []sig.PublicKey{h.Account})
+}
+
+// Digest stands for them in a message, which 32 keys would not fit.
+func (h Heirs) Digest() sig.Hash {
+	text, _ := json.Marshal(h) // keys cannot fail
+	return sig.DigestBytes("harborline/heirs/1", text)
 }
 
 // heirsMark opens genesis data that has a line of Heirs ahead of the application's part, as release 0.5.0 registered it.

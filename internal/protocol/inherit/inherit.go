@@ -3,34 +3,53 @@ package inherit
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // DefaultSource is the name of the chain that they come from. In a network without it, the first chain that has keys takes its place.
 const DefaultSource = "payments"
 
-// Append adds an account's heirs to a list, by its grants on the older chain. While its first key is an owner there, it passes on only its
-// recovery keys. Sessions are never passed on, since their methods and caps are for one chain.
-func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []authority.Heirs {
-	heirs := authority.Heirs{Account: account}
+// Witness is the chain on whose word an open one takes keys, or 0 if it takes none. Its owner must have no say in the keys, so it cannot
+// choose that chain now. Nor can that be a later one, whose own owner has named its keys.
+func Witness(n *wire.Network, chain wire.ChainID) (witness wire.ChainID) {
+	if n.Registered(chain) == 0 {
+		return 0
+	}
+	named := n.Chain(chain).Options.KeysFrom
+	for id := wire.ChainID(1); id < chain && n.Registered(id) == 0; id++ {
+		if id == named || (named == 0 && !n.RunsEVM(id) && (witness == 0 || n.Chain(id).Name == DefaultSource)) {
+			witness = id
+		}
+	}
+	return witness
+}
+
+// HeirsOf is authority.Entry's Heirs, by the grants that the older chain lists.
+func HeirsOf(account app.Account, grants []app.Grant) authority.Heirs {
+	var entry authority.Entry
+	roles := map[app.Role]authority.Role{app.OwnerKey: authority.Owner, app.RecoveryKey: authority.Recovery}
 	for _, g := range grants {
-		switch g.Role {
-		case app.OwnerKey:
-			heirs.Owners = append(heirs.Owners, g.Key)
-		case app.RecoveryKey:
-			heirs.Recovery = append(heirs.Recovery, g.Key)
-		}
+		entry.Grants = append(entry.Grants, authority.Grant{Key: g.Key, Role: roles[g.Role]})
 	}
-	if slices.Contains(heirs.Owners, account) {
-		if len(heirs.Recovery) == 0 {
-			return list
-		}
-		heirs.Owners = []app.Account{account}
+	return entry.Heirs(account)
+}
+
+// Append adds an account's heirs to the list for a new chain, unless they are its first key alone.
+func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []authority.Heirs {
+	if heirs := HeirsOf(account, grants); !heirs.AreFirstKey() {
+		return append(list, heirs)
 	}
-	return append(list, heirs)
+	return list
+}
+
+// Answer is the message with which the Witness confirms an account's heirs.
+func Answer(heirs authority.Heirs) []byte {
+	return fmt.Appendf(nil, `{"_answer":%q,"args":{"account":"%s"},"field":"","value":"%s"}`, authority.HeirsQuery, heirs.Account, heirs.Digest())
 }
 
 // Bequests cuts a list that was read at a slot into the arguments of its calls. An empty one has a call too, which opens the chain.

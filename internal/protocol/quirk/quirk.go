@@ -34,6 +34,7 @@ type Set struct {
 	UnheardEventsCount bool // the limits on events bind a genesis and a migration, though nobody hears theirs
 	UndatedErrands     bool // an errand's end does not say when it was placed
 	UncountedErrands   bool // a session may place an errand that counts against none of its limits
+	OwnersBequeath     bool // an open chain takes keys on its owner's word, and never in place of those of its genesis data
 
 	// Of package resolve.
 	UnrankedRivals      bool // a leg that is last to vote is refused and passed for the sake of those that wait for the same key
@@ -93,6 +94,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	q.UndatedErrands, q.UncountedErrands, q.BlindForfeits = true, true, true
 	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
 	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
+	q.OwnersBequeath = true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true

@@ -15,7 +15,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// heirsOn reads the keys that a chain passes on, as they are in the slot that it returns or later. That slot is no older than the
+// heirsOn reads what each entry of a chain passes on, as it is in the slot that it returns or later. That slot is no older than the
 // registry that is known. All that it reads is verified.
 func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, slot client.Slot, err error) {
 	if _, err := in.client.Keys(in.ctx, app.Account{}, chain); err != nil { // one that is closed does not know its keys yet
@@ -41,7 +41,7 @@ func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, slot clien
 			if err := listed.Readings[i].Decode(&grants); err != nil {
 				return nil, 0, err
 			}
-			heirs = inherit.Append(heirs, account, grants)
+			heirs = append(heirs, inherit.HeirsOf(account, grants))
 		}
 	}
 	return heirs, slot, nil

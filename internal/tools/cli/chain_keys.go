@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/spf13/cobra"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
@@ -45,52 +43,6 @@ func (s *settings) sourceOfKeys(in *Invocation) (source wire.ChainID, err error)
 		return 0, err
 	}
 	return source, nil
-}
-
-func chainInheritCommand() *cobra.Command {
-	var a approval
-	var from settings
-	cmd := Online(&cobra.Command{
-		Use:   "inherit NAME",
-		Short: "Send a chain the keys that its accounts have on an older one, which opens a new chain",
-		Long: "Send a chain the keys that its accounts have on an older one, as its owner. That opens a new chain. On an open one,\n" +
-			"it gives them to the accounts that have never changed their keys there. The chain's executors must be running.",
-		Example: "  harborline chain inherit tickets",
-		Args:    cobra.ExactArgs(1),
-	}, func(in *Invocation, args []string) error {
-		id, err := in.chainID(args[0])
-		if err != nil {
-			return err
-		}
-		n := in.client.Network()
-		source := n.Chain(id).Options.KeysFrom
-		if source == 0 || from.keysFrom != "" {
-			source, err = from.sourceOfKeys(in)
-		}
-		switch {
-		case err != nil:
-			return err
-		case n.RunsEVM(id):
-			return badInput("%s is an EVM chain, whose accounts have no further keys", args[0])
-		case n.Registered(id) == 0:
-			return badInput("%s is as old as the network, so it has missed no change of keys", args[0])
-		case source == id:
-			return badInput("name another chain than %s with --keys-from", args[0])
-		}
-		b := &bequest{in: in, chain: id, source: source, until: untilFinal}
-		if err := b.send(&a); err != nil {
-			return err
-		}
-		in.printDone(map[string]any{"chain": args[0], "accounts": b.listed, "given": b.given}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s is open. Accounts that have taken their keys from %s: %d.\n", args[0], n.Chain(source).Name, b.given)
-			if b.given < b.listed {
-				fmt.Fprintf(w, "Accounts that keep the keys which they had on %s: %d.\n", args[0], b.listed-b.given)
-			}
-		})
-		return nil
-	})
-	cmd.Flags().StringVar(&from.keysFrom, "keys-from", "", "the older chain (default the one that it was registered with, or else payments)")
-	return cmd
 }
 
 // progress is how far a command follows the calls that it sends.
@@ -154,10 +106,9 @@ type bequest struct {
 // partsAtOnce is how many calls are sent before their outcomes are awaited.
 const partsAtOnce = 256
 
-// send signs with the owner's key, which it unlocks unless the approval has it.
-func (b *bequest) send(a *approval) error {
-	in, n := b.in, b.in.client.Network()
-	owner, source := n.Chain(b.chain).Owner, n.Chain(b.source).Name
+// unlock finds the owner's key, and unlocks it unless the approval has it.
+func (b *bequest) unlock(a *approval) error {
+	in, owner := b.in, b.in.client.Network().Chain(b.chain).Owner
 	at := slices.IndexFunc(a.keys, func(key signer) bool { return key.account == owner })
 	if at < 0 {
 		if at = len(a.keys); !in.keys.canSign(owner) {
@@ -167,10 +118,20 @@ func (b *bequest) send(a *approval) error {
 		}
 	}
 	b.owner = a.keys[at]
+	return nil
+}
+
+// send gives a closed chain its list.
+func (b *bequest) send(a *approval) error {
+	if err := b.unlock(a); err != nil {
+		return err
+	}
+	in, source := b.in, b.in.client.Network().Chain(b.source).Name
 	heirs, slot, err := in.heirsOn(source)
 	if err != nil {
 		return fmt.Errorf("reading the keys of %s: %w", source, err)
 	}
+	heirs = slices.DeleteFunc(heirs, authority.Heirs.AreFirstKey)
 	if b.listed = len(heirs); b.listed > 0 {
 		in.note("Accounts with keys to take from %s: %d, in up to %s of state.", source, b.listed, humanize.IBytes(inherit.StateBytes(heirs)))
 		err = b.makeRoom(inherit.StateBytes(heirs))
@@ -234,10 +195,8 @@ func (b *bequest) sendParts(parts []authority.Bequest, until progress) error {
 	}
 	for _, ended := range endings {
 		e, err := receiveWithin(in.ctx, ended, in.timeout)
-		if err = cmp.Or(err, e.err); errors.Is(err, context.DeadlineExceeded) {
-			return &client.Error{Code: client.CodeUnavailable, Chain: name, Message: name + " has not taken its keys in time: do its executors run?"}
-		} else if err != nil {
-			return err
+		if err = cmp.Or(err, e.err); err != nil {
+			return b.explained(err)
 		} else if e.outcome == nil {
 			continue
 		} else if reason := e.outcome.Reason; !e.outcome.Committed() {
@@ -249,6 +208,13 @@ func (b *bequest) sendParts(parts []authority.Bequest, until progress) error {
 		}
 	}
 	return nil
+}
+
+func (b *bequest) explained(err error) error {
+	if name := b.in.client.Network().Chain(b.chain).Name; errors.Is(err, context.DeadlineExceeded) {
+		return &client.Error{Code: client.CodeUnavailable, Chain: name, Message: name + " has not taken its keys in time: do its executors run?"}
+	}
+	return err
 }
 
 func receiveWithin[T any](ctx context.Context, from <-chan T, patience time.Duration) (value T, _ error) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -130,6 +131,59 @@ func TestAChainThatHasInheritedNothingIsMended(t *testing.T) {
 	require.Equal(t, []string{"owner bob"}, f.keysOn("apart", "alice"))
 	require.Equal(t, []string{"owner alice"}, f.keysOn("apart", "carol"))
 	f.run(exitBadInput, "chain inherit cards", "as old as the network")
+}
+
+// registerWithKeys puts keys into a chain's genesis data, as release 0.5.0 did. Each of the accounts gets one owner.
+func (f *founder) registerWithKeys(chain, owner string, accounts ...string) {
+	ring, err := openKeyring(LocalDir)
+	require.NoError(f, err)
+	named := func(name string) app.Account {
+		account, err := ring.account(name)
+		require.NoError(f, err)
+		return account
+	}
+	var list []authority.Heirs
+	for _, name := range accounts {
+		list = append(list, authority.Heirs{Account: named(name), Owners: []app.Account{named(owner)}})
+	}
+	f.run(0, f.registration(chain, "--inherit-no-keys --out old.change"))
+	path := filepath.Join(f.executorOf(chain).Dir, layout.ChainGenesisFile)
+	data, err := os.ReadFile(path)
+	require.NoError(f, err)
+	data = authority.WithHeirs(data, list)
+	f.write(path, string(data))
+
+	var file changeFile
+	text, err := os.ReadFile("old.change")
+	require.NoError(f, err)
+	require.NoError(f, json.Unmarshal(text, &file))
+	file.Change.Chain.Genesis, file.Approvals = wire.ChainGenesisDigest(data), nil
+	text, err = json.Marshal(file)
+	require.NoError(f, err)
+	f.write("old.change", string(text))
+	f.run(0, "chain sign old.change")
+	f.run(0, "chain submit old.change")
+}
+
+func TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "keys new second")
+	f.run(0, "keys new third")
+	f.run(0, "keys new dana")
+	for _, name := range []string{"alice", "bob", "carol", "operator"} {
+		f.run(0, "account replace second --from "+name)
+	}
+	f.run(0, "account replace third --account alice --from second")
+	f.run(0, "account replace bob --account bob --from second")
+	f.registerWithKeys("old", "second", "alice", "bob", "carol", "dana")
+	require.Equal(t, []string{"owner second"}, f.firstKeys("old"))
+	f.run(0, "account replace dana --account carol --from second --chains old")
+
+	f.run(exitBadInput, "chain inherit old --keys-from cards", "only from payments")
+	f.run(0, "chain inherit old", "taken their keys from payments: 3.", "had on old: 1.")
+	for name, owner := range map[string]string{"alice": "third", "bob": "bob", "carol": "dana", "dana": "second", "operator": "second"} {
+		require.Equal(t, []string{"owner " + owner}, f.keysOn("old", name), name)
+	}
 }
 
 func TestKeysThatChangeWhileARegistrationIsSignedAreInherited(t *testing.T) {

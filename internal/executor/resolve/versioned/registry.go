@@ -7,6 +7,7 @@ import (
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/executor/resolve/frozen"
+	"harborline.example/harborline/internal/protocol/inherit"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -43,7 +44,8 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		Contended: entry.Contended, HoldsFor: entry.HoldsFor, StateLimit: entry.StateLimit, Limits: limits, KeyCap: keyCap(n, chain, entry, slot),
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: forfeit, ForfeitRules: forfeitRules, EVM: entry.Options.EVM,
-		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Shared: shared, Sixth: wire.FirstSlotUnder(n, 6),
+		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Witness: inherit.Witness(n, chain),
+		Shared: shared, Sixth: wire.FirstSlotUnder(n, 6),
 	}
 }
 

@@ -54,7 +54,7 @@ type Chain struct {
 }
 
 func chainOf(e engine, cfg resolve.Config) *Chain {
-	c := &Chain{engine: e}
+	c := &Chain{engine: e, cfg: cfg}
 	c.Configure(cfg)
 	return c
 }
@@ -90,9 +90,9 @@ func (c *Chain) Live() *resolve.Chain {
 	return live
 }
 
-// Configure sets what is in force from the next Run on.
+// Configure sets what is in force from the next Run on. The chain keeps the GenesisHeirs that it was made with.
 func (c *Chain) Configure(cfg resolve.Config) {
-	cfg.Running = &c.running
+	cfg.Running, cfg.GenesisHeirs = &c.running, c.cfg.GenesisHeirs
 	c.cfg = cfg
 	c.engine.Configure(cfg)
 }
