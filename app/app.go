@@ -98,6 +98,7 @@ type program struct {
 	setUnlimitedKeys binder          // SetKeysCall under earlier rules
 	runs             map[string]bool // the packages that declare its calls, its queries or its genesis
 	reserved         []reservation
+	unit             func(*View) string // see NameUnit, or nil
 
 	absent        map[string]wire.Rules // calls, with the last version of the rules that lacks them
 	absentThrough wire.Rules            // the same for what is being declared

@@ -82,11 +82,11 @@ func DescribeKeys() (d Description) {
 }
 
 func (p *program) declareKeys(in *Description) {
-	declare(origin{}, p.calls, &in.Calls, SetKeysCall, "Changes the keys that may act for the account.", setKeys)
-	declare(origin{}, p.queries, &in.Queries, KeysQuery, "Lists the keys that may act for an account.", listKeys)
+	declare(origin{}, p.calls, &in.Calls, SetKeysCall, "Changes the keys that may act for the account.", p.setKeys)
+	declare(origin{}, p.queries, &in.Queries, KeysQuery, "Lists the keys that may act for an account.", p.listKeys)
 	declare(origin{}, p.queries, &new(Description).Queries, authority.RetirementsQuery, "Counts the retired first keys.", countRetirements)
 	apart := map[string]binder{}
-	declare(origin{}, apart, new([]Method), SetKeysCall, "", setUnlimitedKeys)
+	declare(origin{}, apart, new([]Method), SetKeysCall, "", p.setKeysWithoutLimits)
 	p.setUnlimitedKeys = apart[SetKeysCall]
 	declare(origin{}, p.calls, &new(Description).Calls, authority.Inherit, "Gives accounts the keys of an older chain.", takeBequest)
 }
@@ -102,7 +102,7 @@ func (v *View) getOwn(key string) []byte {
 	return value
 }
 
-func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
+func (p *program) listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 	if v.closed() {
 		return nil, ErrClosed
 	}
@@ -124,6 +124,9 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 		if g.Role == authority.LimitedSession {
 			v.showLimits(h.Account, &shown)
 		}
+		if len(g.Assets) > 0 && p.unit != nil { // earlier rules have stored such a cap, which binds nothing
+			delete(shown.SpendAssets, p.unit(&v.View))
+		}
 		if !g.Expired(v.time) {
 			list = append(list, shown)
 		}
@@ -132,7 +135,7 @@ func listKeys(v *Context, h KeyHolder) ([]Grant, error) {
 }
 
 // setKeys judges its signer again, on an entry that it holds. So of two changes that remove each other's keys, only one commits.
-func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
+func (p *program) setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 	switch {
 	case ctx.evm.ChainID != 0:
 		return done, errNoKeysOnEVM
@@ -149,7 +152,7 @@ func setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ error) {
 		return slices.Contains(change.Remove, g.Key) || (change.RemoveAll && g.Role != authority.Recovery)
 	})
 	for _, g := range change.Add {
-		if err := e.add(g); err != nil {
+		if err := e.add(p.withOneCapForUnit(ctx, g)); err != nil {
 			return done, err
 		}
 	}

@@ -20,10 +20,10 @@ func (a *Application) AfterOwnerRemoved(run func(*Context)) {
 	delete(a.calls, SetKeysCall)
 	declare(from, a.calls, &new(Description).Calls, SetKeysCall, "", func(ctx *Context, change KeyChange) (KeysChanged, error) {
 		if quirk.Of(ctx).UnheardOwners {
-			return setKeys(ctx, change)
+			return a.setKeys(ctx, change)
 		}
 		before := ctx.keysOf(ctx.signer)
-		done, err := setKeys(ctx, change)
+		done, err := a.setKeys(ctx, change)
 		if err != nil {
 			return done, err
 		}

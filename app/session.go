@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/authority"
+	"harborline.example/harborline/internal/protocol/quirk"
 )
 
 // A session's calls spend from its allowances, which are counters. One that is limited by payee or by period also reads its limits each
@@ -43,6 +45,23 @@ func (c *Context) CountSpendingOf(asset string, amount Amount) {
 	if c.session && amount.Max() > 0 {
 		c.lowerAllowance(authority.AssetAllowanceKey(c.signer, c.Key(), authority.Asset(asset)), amount)
 	}
+}
+
+// NameUnit tells which asset, if any, the chain's counters hold, by the name that Grant.SpendAssets has for it. A session's cap for
+// that asset then bounds its Spend. Package bank calls it.
+func (a *Application) NameUnit(unit func(*View) string) { a.unit = unit }
+
+// withOneCapForUnit keeps the lower of a grant's two caps for the chain's unit, as its Spend.
+func (p *program) withOneCapForUnit(ctx *Context, g Grant) Grant {
+	if p.unit == nil || g.Role != SessionKey || len(g.SpendAssets) == 0 || quirk.Of(ctx).IdleUnitCaps {
+		return g
+	}
+	unit := p.unit(&ctx.View)
+	if most, has := g.SpendAssets[unit]; has && unit != "" {
+		g.Spend, g.SpendAssets = min(cmp.Or(g.Spend, most), most), maps.Clone(g.SpendAssets)
+		delete(g.SpendAssets, unit)
+	}
+	return g
 }
 
 // PayTo runs spend, and says that all which that spends goes to an account on a chain. A session with payees can spend in no other way.
@@ -150,10 +169,10 @@ type unlimitedKeyChange struct {
 	RemoveAll bool      `json:"remove_all,omitempty"`
 }
 
-func setUnlimitedKeys(ctx *Context, old unlimitedKeyChange) (KeysChanged, error) {
+func (p *program) setKeysWithoutLimits(ctx *Context, old unlimitedKeyChange) (KeysChanged, error) {
 	change := KeyChange{Remove: old.Remove, RemoveAll: old.RemoveAll}
 	for _, g := range old.Add {
 		change.Add = append(change.Add, Grant{Key: g.Key, Role: g.Role, Methods: g.Methods, Expires: g.Expires, Spend: g.Spend, SpendAssets: g.SpendAssets})
 	}
-	return setKeys(ctx, change)
+	return p.setKeys(ctx, change)
 }

@@ -12,6 +12,7 @@ import (
 	"harborline.example/harborline/apps/exchange"
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/internal/executor/resolve"
+	"harborline.example/harborline/internal/testing/pinned"
 )
 
 // addInUSD adds a chain whose unit is usd, and checks all books at the end.
@@ -112,4 +113,36 @@ func TestAChainWhoseUnitIsAnAssetBeginsWithNone(t *testing.T) {
 	generous := bank.New("generous", 1, bank.Extension{Genesis: func(ctx *app.Context, g *bank.Genesis) error { return g.Grant(ctx, alice, 1) }})
 	_, err := resolve.Genesis(generous, 1, []byte(`{"version":1,"unit":"usd@2"}`))
 	require.ErrorContains(t, err, "grant none")
+}
+
+func capped(spend, ofUSD uint64) app.KeyChange {
+	change := session(game, spend, bank.CallTransfer, bank.CallAssetTransfer)
+	change.Add[0].SpendAssets = map[string]uint64{string(usd): ofUSD, "eur@2": 7}
+	return change
+}
+
+func TestASessionsCapForAChainsUnitBinds(t *testing.T) {
+	for _, caps := range [][2]uint64{{900, 30}, {30, 900}, {0, 30}} {
+		w := newAssetWorld(t)
+		c := w.addInUSD(payments.New())
+		w.Run(moveUSD(alice, 1000, w.payments, c)).MustCommit()
+		w.ChangeKeys(alice, alice, capped(caps[0], caps[1]), c).MustCommit()
+		w.Submit(payUSD(c, game, bob, 31).For(alice)).MustFail(app.ErrOverCap)
+		w.Submit(payUSD(c, game, bob, 20).For(alice)).MustCommit()
+		w.Submit(c.Call(game, bank.CallTransfer, bank.Payment{To: bob, Amount: 11}).For(alice)).MustFail(app.ErrOverCap)
+		shown := keysOf(c)[1]
+		require.Equal(t, []any{uint64(10), map[string]uint64{"eur@2": 7}}, []any{shown.Spend, shown.SpendAssets})
+	}
+}
+
+func TestACapForAChainsUnitFromVersion6IsNotShown(t *testing.T) {
+	w, sum := newAssetWorld(t), pinned.Sum(t, 6)
+	c := w.addInUSD(payments.New().Under(6))
+	w.Run(moveUSD(alice, 1000, w.payments, c)).MustCommit()
+	w.ChangeKeys(alice, alice, capped(900, 30), c).MustCommit()
+	w.Submit(payUSD(c, game, bob, 31).For(alice)).MustCommit()
+	digest := c.Digest()
+	sum.Write(digest[:])
+	shown := keysOf(c)[1]
+	require.Equal(t, []any{uint64(869), map[string]uint64{"eur@2": 7}}, []any{shown.Spend, shown.SpendAssets})
 }

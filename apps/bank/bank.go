@@ -336,6 +336,7 @@ func New(name string, version uint32, extension Extension) *app.Application {
 	a := app.New(name, version)
 	a.Genesis(extension.load)
 	a.ReserveMessages(isPayment)
+	a.NameUnit(func(view *app.View) string { return string(Unit(view)) })
 	app.Call(a, CallTransfer, "Pays an account on this chain.", func(ctx *app.Context, p Payment) (app.None, error) {
 		return app.None{}, Pay(ctx, p)
 	})

@@ -35,6 +35,7 @@ type Set struct {
 	UndatedErrands     bool // an errand's end does not say when it was placed
 	UncountedErrands   bool // a session may place an errand that counts against none of its limits
 	OwnersBequeath     bool // an open chain takes keys on its owner's word, and never in place of those of its genesis data
+	IdleUnitCaps       bool // a session's cap for the asset that is its chain's unit is stored, and binds nothing
 
 	// Of package resolve.
 	UnrankedRivals      bool // a leg that is last to vote is refused and passed for the sake of those that wait for the same key
@@ -94,7 +95,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	q.UndatedErrands, q.UncountedErrands, q.BlindForfeits = true, true, true
 	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
 	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
-	q.OwnersBequeath = true
+	q.OwnersBequeath, q.IdleUnitCaps = true, true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true
