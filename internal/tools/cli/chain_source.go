@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -83,8 +85,30 @@ func firstVersion(ctx context.Context, program string) (*app.Description, error)
 	return &versions[0], nil
 }
 
+// listsAccountsAsText reports whether a bank's data has hex, or names, in place of its accounts' bytes. The bank cannot refuse all such
+// data, since chains may have begun with it. One key in 10^13 consists of text.
+func listsAccountsAsText(data []byte) bool {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	var header struct{ Version, Balance uint64 }
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if decoder.Decode(&header) != nil || header.Version != 1 || header.Balance == 0 {
+		return false
+	}
+	binary := func(b byte) bool { return b > '~' || (b < ' ' && !unicode.IsSpace(rune(b))) }
+	for account := range slices.Chunk(bytes.TrimSpace(data[decoder.InputOffset():]), len(app.Account{})) {
+		if len(account) == len(app.Account{}) && !slices.ContainsFunc(account, binary) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkGenesis comes before a chain is registered, since its genesis data can never change, nor its name be reused.
 func checkGenesis(in *Invocation, program string, data []byte) error {
+	if listsAccountsAsText(data) {
+		return badInput("the genesis data has text after its JSON, which would fund accounts that nobody has: " +
+			`write each account as its 32 bytes, as with "xxd -r -p"`)
+	}
 	check := exec.CommandContext(in.ctx, program, "check", strconv.Itoa(in.client.Network().ChainCount()+1))
 	check.Stdin = bytes.NewReader(data)
 	if output, err := check.CombinedOutput(); err != nil {
