@@ -36,11 +36,16 @@ export function errandsIn(events: Event[]): string[] {
   return [...new Set(newsIn(events).flatMap(({ id, state }) => (state === "open" ? [id] : [])))];
 }
 
-/** Returns the account, on every chain, of a party of the chain with this number. On an EVM chain its name is its address. */
+/**
+ * Returns the account, on every chain, of a party of the chain with this number. On an EVM chain its name is its
+ * address, which may be checksummed.
+ */
 export function partyAccount(home: number, party: string): string {
   const number = new Uint8Array(4);
   new DataView(number.buffer).setUint32(0, home);
-  if (/^0x[0-9a-f]{40}$/.test(party)) return party.slice(2) + home.toString(16).padStart(8, "0") + "dd".repeat(8);
+  if (/^0x[0-9a-f]{40}$/i.test(party)) {
+    return party.slice(2).toLowerCase() + home.toString(16).padStart(8, "0") + "dd".repeat(8);
+  }
   return digest("harborline/party/1", number, toUtf8(party));
 }
 

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { toUtf8 } from "../src/codec.js";
+import { partyAccount } from "../src/errands.js";
 import { showPastOutcome } from "../src/proof/show.js";
 import type * as wire from "../src/wire.js";
 
@@ -22,4 +23,10 @@ test("an errand's commit is its party's, also where history has the courier", ()
     [signerOf("_errand", done), signerOf("_errand", []), signerOf("transfer", done)],
     [party, courier, courier],
   );
+});
+
+test("a party's account is the same for a checksummed address", () => {
+  const address = "0x70997970C51812dc3A010C7d01b50e0d17dc79C8";
+  assert.equal(partyAccount(5, address), `${address.slice(2).toLowerCase()}00000005${"dd".repeat(8)}`);
+  assert.notEqual(partyAccount(5, "Treasury"), partyAccount(5, "treasury"));
 });
