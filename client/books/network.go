@@ -50,29 +50,26 @@ func (known *Census) Audit(ctx context.Context, c *client.Client, asset bank.Ass
 		return nil, err
 	}
 	a := auditor{client: c, asset: asset, patience: known.Patience}
-	if a.slot, err = c.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	for id, n := app.ChainID(1), c.Network(); n.HasChain(id); id++ {
-		name := n.Chain(id).Name
-		if known.Chains[name] == nil || known.Chains[name].Found == nil {
-			known.Chains[name] = &Accounts{firstSlot, map[app.Account]bool{}}
+	// The first pass can take longer than a slot's state is kept, so a short one follows it. Each takes in the chains that are new.
+	for range 2 {
+		if a.slot, err = c.Refresh(ctx); err != nil {
+			return nil, err
 		}
-		chain := &followed{Chain: Chain{ID: id, Name: name}, known: known.Chains[name]}
-		if len(only) == 0 || id == home || slices.Contains(only, chain.Name) {
-			chain.Ask = func(query string, args any) ([]byte, error) { return a.ask(ctx, chain.Name, query, args) }
+		n := c.Network()
+		for id := app.ChainID(len(a.chains) + 1); n.HasChain(id) && n.Registered(id) < max(a.slot, 1); id++ {
+			name := n.Chain(id).Name
+			if known.Chains[name] == nil || known.Chains[name].Found == nil {
+				known.Chains[name] = &Accounts{firstSlot, map[app.Account]bool{}}
+			}
+			chain := &followed{Chain: Chain{ID: id, Name: name}, known: known.Chains[name]}
+			if len(only) == 0 || id == home || slices.Contains(only, chain.Name) {
+				chain.Ask = func(query string, args any) ([]byte, error) { return a.ask(ctx, chain.Name, query, args) }
+			}
+			a.chains = append(a.chains, chain)
 		}
-		a.chains = append(a.chains, chain)
-	}
-	// The first pass can take longer than a slot's state is kept, so a short one follows it.
-	if err := a.catchUp(ctx); err != nil {
-		return nil, err
-	}
-	if a.slot, err = c.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	if err := a.catchUp(ctx); err != nil {
-		return nil, err
+		if err := a.catchUp(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var chains []Chain
 	for _, chain := range a.chains {

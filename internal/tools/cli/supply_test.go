@@ -2,11 +2,17 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/client/books"
+	"harborline.example/harborline/internal/process/layout"
 )
 
 func assetSteps(u *user) {
@@ -90,4 +96,39 @@ func assetSteps(u *user) {
 		call = "receive"
 		args = { receive = [{ chain = "points", amount = 50 }] }`)
 	u.run(exitAborted, "bundle cash.toml", "one_way")
+}
+
+func TestSupplyCountsAChainThatIsRegisteredWhileItReads(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "call payments asset_create symbol=usd --from operator")
+	f.run(0, "call payments asset_mint asset=usd@2 to=alice amount=500 --from operator")
+	reader, err := client.Open(filepath.Join(LocalDir, layout.GenesisFile), client.Options{RetryFor: 5 * time.Minute})
+	require.NoError(t, err)
+	defer reader.Close()
+	f.run(0, f.registration("slow", "--inherit-no-keys")) // the first pass waits for its executor
+	var report *books.Report
+	var audit errgroup.Group
+	audit.Go(func() (err error) {
+		report, err = books.Audit(t.Context(), reader, "usd@2")
+		return err
+	})
+	require.Eventually(t, func() bool { _, known := reader.Network().ChainNamed("slow"); return known }, time.Minute, time.Millisecond)
+
+	f.run(0, f.registration("fresh", "--inherit-no-keys"))
+	f.start("fresh")
+	f.keysOn("fresh", "alice")
+	f.write("usd.toml", `signer = "alice"
+		[[legs]]
+		chain = "payments"
+		call = "asset_send"
+		args = { asset = "usd@2", send = [{ chain = "fresh", amount = 200 }] }
+		[[legs]]
+		chain = "fresh"
+		call = "asset_receive"
+		args = { asset = "usd@2", receive = [{ chain = "payments", amount = 200 }] }`)
+	f.run(0, "bundle usd.toml")
+	f.start("slow")
+	require.NoError(t, audit.Wait())
+	require.Empty(t, report.Faults)
+	require.Equal(t, "500", report.Found.String())
 }
