@@ -87,6 +87,13 @@ func (n *Network) RunBy(p Program) *Network {
 // Known fails with ErrNewerRules if n's program cannot follow the log.
 func (n *Network) Known() error { return n.Program().follows(n.Rules()) }
 
+// ForTool returns a Clone for a program that judges the log or the nodes' data. Unlike a client or a chain's program, that must know all
+// of the log's rules. It fails if it does not, and so does learning such rules later.
+func (n *Network) ForTool() (*Network, error) {
+	n = n.RunBy(Program{Knows: n.program.Knows})
+	return n, n.Known()
+}
+
 func (p Program) follows(log Rules) error {
 	if log > p.Knows && (!p.Follows || log-1 > p.Knows) {
 		return fmt.Errorf("%w, which knows version %d of the rules; this one knows 1 to %d", ErrNewerRules, log, p.Knows)

@@ -26,6 +26,9 @@ type Pruned struct {
 // Prune finds the shards in a stopped storage node's archive that certified packs cover, and deletes them if asked to.
 func Prune(ctx context.Context, dir string, remove bool) (found Pruned, _ error) {
 	f, err := layout.Read(dir)
+	if err == nil {
+		_, err = f.Network.ForTool()
+	}
 	switch {
 	case err != nil:
 		return found, err

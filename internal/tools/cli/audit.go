@@ -38,6 +38,9 @@ func auditCommand() *cobra.Command {
 			return badInput("--parallel must be from 1 to %d", maxAuditParallel)
 		}
 		newest, err := in.refresh()
+		if err == nil {
+			_, err = in.client.Network().ForTool()
+		}
 		if err != nil {
 			return err
 		} else if max(from, to) > newest {

@@ -156,6 +156,9 @@ func (in *Invocation) checkForfeitHelps(c *wire.Checkpoint) error {
 
 // judgeForfeit counts a silent storage node as lacking its shards, since a later give-up may name it as gone.
 func judgeForfeit(ctx context.Context, w audit.Witnesses, n *wire.Network, newest wire.Slot, c *wire.Checkpoint) (refusal, _ error) {
+	if _, err := n.ForTool(); err != nil {
+		return nil, err
+	}
 	found, err := audit.FindLoss(ctx, silentHaveRun{w}, n, newest, nil)
 	if err != nil {
 		return nil, err

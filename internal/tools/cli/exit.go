@@ -76,6 +76,8 @@ func failureOf(err error) *failure {
 		if e.Rollback != nil {
 			f.KeptSlot, f.Cursor = &e.Rollback.Kept, e.Rollback.Cursor
 		}
+	} else if errors.Is(err, wire.ErrNewerRules) {
+		f.Code, f.exit = string(client.CodeOutdated), exitOf(client.CodeOutdated)
 	} else if errors.Is(err, context.Canceled) {
 		f.Code, err = "interrupted", errors.New("interrupted")
 	}

@@ -119,7 +119,10 @@ func (in *Invocation) findLoss() (*audit.Finding, *wire.Network, error) {
 	if err != nil || in.old != nil {
 		return nil, nil, cmp.Or(err, in.old)
 	}
-	n := in.client.Network().Clone()
+	n, err := in.client.Network().ForTool()
+	if err != nil {
+		return nil, nil, err
+	}
 	names, _ := in.cmd.Flags().GetStringSlice("gone") // not every "submit" has the flag
 	var gone []wire.NodeID
 	for _, name := range names {

@@ -8,6 +8,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -74,6 +75,8 @@ type Survey struct {
 	Unsettled bool
 	// Cuts are the ends to choose from, the earliest first and End last. There are none unless lost batches call for an earlier one.
 	Cuts []Cut
+
+	outdated error // a survivor has proven an end under rules that this program lacks
 }
 
 // NewSurvey is that of a log which stands, from one look at it.
@@ -90,10 +93,17 @@ type Leads struct {
 }
 
 // Take surveys the nodes that n lists, and those that their registries do. Nodes of an earlier era are told of the
-// present one. It waits for nodes that are catching up, but no longer than patience.
+// present one. It waits for nodes that are catching up, but no longer than patience. It fails with wire.ErrNewerRules once a node
+// proves those, since a survey without that node's log would call it lost.
 func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*Survey, error) {
-	n = n.Clone()
-	asked := findNodes(n, nodes, leads.Moved, nil)
+	n, err := n.ForTool()
+	if err != nil {
+		return nil, err
+	}
+	asked, err := findNodes(n, nodes, leads.Moved, nil)
+	if err != nil {
+		return nil, err
+	}
 	look := func() *Survey {
 		found := askLogStates(nodes, asked, 0)
 		var outdated []Node
@@ -110,9 +120,13 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 	}
 	s, grown, quiet := look(), 0, 0
 	for waited := time.Duration(0); ; waited += lookEvery {
-		if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || waited >= patience) {
-			late := findNodes(n, nodes, leads.Moved, asked) // they may have been starting
-			if asked = append(asked, late...); len(late) == 0 {
+		if s.outdated != nil {
+			return nil, s.outdated
+		} else if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || waited >= patience) {
+			late, err := findNodes(n, nodes, leads.Moved, asked) // they may have been starting
+			if err != nil {
+				return nil, err
+			} else if asked = append(asked, late...); len(late) == 0 {
 				break
 			}
 		}
@@ -156,7 +170,7 @@ func (s *Survey) orderedSince(before *Survey) bool {
 
 // findNodes asks the nodes that are not yet known for their registries, and returns those that answer. It also tries the
 // earlier holders of each seat, since a backup can be older than a change of members.
-func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []Node) {
+func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []Node, _ error) {
 	tried, found := map[Node]bool{}, map[holding]bool{}
 	for _, node := range known {
 		found[node.holding()] = true
@@ -164,33 +178,37 @@ func findNodes(n *wire.Network, nodes Nodes, moved, known []Node) (answering []N
 	for {
 		fresh := slices.DeleteFunc(append(holders(n), moved...), func(node Node) bool { return tried[node] || found[node.holding()] })
 		if len(fresh) == 0 {
-			return answering
+			return answering, nil
 		}
 		for i, answer := range nodes.Ask(fresh, new(wire.AskRegistry)) {
 			node := fresh[i]
 			tried[node] = true
 			if told, ok := answer.(*wire.KnownRegistry); ok && !found[node.holding()] {
 				found[node.holding()], answering = true, append(answering, node)
-				learnPages(n, nodes, node, told.Registry)
+				if err := learnPages(n, nodes, node, told.Registry); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
 }
 
 // learnPages learns the first page of a node's registry, and asks for further ones while they teach something.
-func learnPages(n *wire.Network, nodes Nodes, from Node, page *wire.ProvenRegistry) {
+func learnPages(n *wire.Network, nodes Nodes, from Node, page *wire.ProvenRegistry) error {
 	for before := (*wire.Network)(nil); page != nil; {
-		_ = n.Learn(page) // it may be older, or forged
-		if !page.MayContinue() || (before != nil && !n.Newer(before)) {
-			return
+		if err := n.Learn(page); errors.Is(err, wire.ErrNewerRules) { // which is proven. After any other, it may be older, or forged
+			return err
+		} else if !page.MayContinue() || (before != nil && !n.Newer(before)) {
+			return nil
 		}
 		before = n.Clone()
 		told, ok := nodes.Ask([]Node{from}, &wire.AskRegistry{Era: n.Era(), Changes: n.Registry().Changes})[0].(*wire.KnownRegistry)
 		if !ok {
-			return
+			return nil
 		}
 		page = told.Registry
 	}
+	return nil
 }
 
 // holders lists each key and address that a seat has or has had, the present ones first.
@@ -261,6 +279,9 @@ func (s *Survey) best(among []Survivor) (best *End) {
 			continue
 		}
 		after, err := s.Network.CheckKept(v.Tip, v.Amendments)
+		if errors.Is(err, wire.ErrNewerRules) {
+			s.outdated = err
+		}
 		if err != nil {
 			continue
 		}
