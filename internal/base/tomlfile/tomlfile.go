@@ -7,10 +7,13 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -28,8 +31,11 @@ func Read(path string, v any) error {
 
 // Decode is Read for a file that is already in memory.
 func Decode(path string, data []byte, v any) error {
-	text := textfile.NewReader(bytes.NewReader(data))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(v)
+	data, err := io.ReadAll(textfile.NewReader(bytes.NewReader(data)))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
@@ -38,21 +44,21 @@ func Decode(path string, data []byte, v any) error {
 			strings.Join(slices.Sorted(maps.Keys(known)), ", "))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		problem := strings.TrimPrefix(invalid.Error(), "toml: ")
+		line, column := invalid.Position()
+		lines := strings.Split(string(data), "\n")
+		faulty := lines[min(max(line, 1), len(lines))-1]
+		problem := withWholeCharacter(strings.TrimPrefix(invalid.Error(), "toml: "), faulty[min(max(column, 1)-1, len(faulty)):])
 		if t, _ := find(reflect.TypeOf(v), invalid.Key()); wanted(t) != "" && strings.Contains(problem, "cannot ") {
 			problem = "give " + wanted(t)
 		}
 		if key := invalid.Key(); len(key) > 0 {
 			problem = strings.Join(key, ".") + ": " + problem
 		}
-		lines := strings.Split(string(data), "\n")
-		return fmt.Errorf("%s:%d: %s\n    %s", path, line, problem,
-			strings.TrimSpace(lines[min(max(line, 1), len(lines))-1]))
+		return fmt.Errorf("%s:%d: %s\n    %s", path, line, problem, strings.TrimSpace(faulty))
 	}
 	if err == nil {
 		var tree any
-		if err = toml.NewDecoder(textfile.NewReader(bytes.NewReader(data))).Decode(&tree); err == nil {
+		if err = toml.Unmarshal(data, &tree); err == nil {
 			err = checkSpellings(tree)
 		}
 	}
@@ -60,6 +66,22 @@ func Decode(path string, data []byte, v any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// withWholeCharacter mends a problem with the character that begins some text. The decoder names at most its first byte.
+func withWholeCharacter(problem, text string) string {
+	r, size := utf8.DecodeRuneInString(text)
+	if size < 2 {
+		return problem
+	}
+	whole := fmt.Sprintf("%#U", r)
+	if unicode.IsSpace(r) {
+		whole += ", which only looks like a space"
+	}
+	if first := fmt.Sprintf("%#U", rune(text[0])); strings.Contains(problem, first) {
+		return strings.Replace(problem, first, whole, 1)
+	}
+	return problem + ", at " + whole
 }
 
 // checkSpellings refuses a table with two keys that differ only in case. The decoder matches a field in any case, so the

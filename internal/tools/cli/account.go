@@ -221,7 +221,7 @@ func (in *Invocation) checkMethods(chains, methods []string) error {
 	}
 	slices.Sort(calls)
 	for _, method := range methods {
-		if !slices.Contains(calls, method) {
+		if !slices.Contains(calls, method) && method != app.AnswerCall {
 			return badInput("none of those chains has the call %q; they have %s", method, someOf(slices.Compact(calls)))
 		}
 	}

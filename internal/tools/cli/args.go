@@ -214,11 +214,28 @@ func (in *Invocation) argsFor(chain, name string, methods []app.Method, value an
 		return nil, badInput("%s has no %q here. Its calls are %s; its queries, for read, are %s",
 			chain, name, someOf(methodNames(d.Calls)), someOf(methodNames(d.Queries)))
 	}
-	args, err := in.names().encodeArgs(methods[at].Args, value)
+	schema := methods[at].Args
+	if name == app.AnswerCall {
+		schema = withQuerysArgs(schema, in.described[chain].Queries, value)
+	}
+	args, err := in.names().encodeArgs(schema, value)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", chain, name, err)
 	}
 	return args, nil
+}
+
+// withQuerysArgs narrows the schema of a question to the query that it names, so that names count in that one's arguments too.
+func withQuerysArgs(question *app.Schema, queries []app.Method, value any) *app.Schema {
+	fields, _ := value.(map[string]any)
+	at := slices.IndexFunc(queries, func(m app.Method) bool { return m.Name == fmt.Sprint(fields["query"]) })
+	if at < 0 || queries[at].Args == nil {
+		return question
+	}
+	narrowed := *question
+	narrowed.Properties = maps.Clone(question.Properties)
+	narrowed.Properties["args"] = queries[at].Args
+	return &narrowed
 }
 
 // builtIn reports whether every chain has the method.

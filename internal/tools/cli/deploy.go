@@ -29,10 +29,10 @@ func initCommand() *cobra.Command {
 	}, func(in *Invocation, args []string) error {
 		topology, err := layout.ReadTopology(args[0], apps.Catalog{})
 		if err != nil {
-			return err
+			return badInput("%w", err)
 		}
 		if err := refuseLocalKeys(topology); err != nil {
-			return fmt.Errorf("%s: %w", args[0], err)
+			return badInput("%s: %w", args[0], err)
 		}
 		zones, err := in.judgeZones(topology, acceptZoneLoss)
 		if err != nil {

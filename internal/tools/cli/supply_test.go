@@ -85,6 +85,17 @@ func assetSteps(u *user) {
 		chain = "cards"
 		call = "send"`)
 	u.run(exitAborted, "bundle answer.toml", "left out the message from chain 1") // which is all that fails
+	u.run(0, "account session carol --chains exchange,cards --methods _answer,send --from gil")
+	u.write("answer.toml", `signer = "carol"
+		account = "gil"
+		[[legs]]
+		chain = "exchange"
+		call = "_answer"
+		args = { to = "cards", query = "balance", args = { account = "alice" }, field = "balance" }
+		[[legs]]
+		chain = "cards"
+		call = "send"`)
+	u.run(exitAborted, "bundle answer.toml", "left out the message from chain 1")
 
 	u.write("cash.toml", `signer = "gil"
 		[[legs]]

@@ -29,6 +29,7 @@ func TestInitRefusesWhatTheLossOfAZoneWouldStop(t *testing.T) {
 			sig.GenerateKey().Public().String(), chainKeys))
 	}
 	write("", "", "a", "b", "c")
+	u.run(exitBadInput, "init missing.toml net", "missing.toml")
 	u.run(1, "init t.toml net", "over 4 zones or more", "sequencer_quorum = 6", "no layer has a spare", "--accept-zone-loss",
 		"The loss of zone a would stop ordering (4 sequencers left, 5 needed), and saving (8 storage nodes left, 9 needed).",
 		"The loss of zone c would stop saving (8 storage nodes left, 9 needed).")
