@@ -64,7 +64,9 @@ type Report struct {
 	Bytes           uint64    `json:"bytes"`
 	InvalidSections uint64    `json:"invalid_sections"`
 	GivenUp         uint64    `json:"given_up_batches"`
-	Problems        []Problem `json:"problems"`
+	// Unlisted are those of Batches whose slots list no signers. Later blocks may, but gateways do not have those lists.
+	Unlisted uint64    `json:"batches_without_signers"`
+	Problems []Problem `json:"problems"`
 }
 
 // Audit is one run.
@@ -139,6 +141,9 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 			a.update(func(r *Report) {
 				r.Batches, r.Bytes, r.InvalidSections = r.Batches+1, r.Bytes+b.Header.Length(),
 					r.InvalidSections+uint64(invalid)
+				if len(b.Signers) == 0 {
+					r.Unlisted++
+				}
 			})
 		}
 	}

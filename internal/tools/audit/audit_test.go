@@ -2,12 +2,14 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -81,4 +83,32 @@ func TestACertificateNeedsTheNetworksOwnQuorum(t *testing.T) {
 	b := &wire.OrderedBatch{Root: header.Root(), Header: header, Signers: []uint8{0, 1, 2, 3, 4, 5, 6, 7}}
 	require.NoError(t, checkCertificate(sim.InThreeZones(), 1, b))
 	require.ErrorContains(t, checkCertificate(sim.NewNetwork(sim.FullShape), 1, b), "needs 9")
+}
+
+// hinted is a log under the newest rules.
+type hinted struct{ *log }
+
+func (hinted) Network() *wire.Network {
+	return network.Amended(wire.Amendment{Slot: 1, Change: wire.SwitchTo(wire.NewestRules)})
+}
+
+func auditOfAHintedBatch(t *testing.T) Report {
+	l := newLog(3)
+	l.slots[2].Slice.Batches[0].Signers = nil
+	a := New(hinted{l}, 1, 3)
+	a.Run(t.Context(), 1)
+	require.EqualValues(t, 3, a.Report().Batches)
+	return a.Report()
+}
+
+func TestAnAuditCountsTheBatchesWhoseSignersItHasNotSeen(t *testing.T) {
+	require.EqualValues(t, 1, auditOfAHintedBatch(t).Unlisted)
+}
+
+func TestAnAuditChecksTheSignersOfEveryBatch(t *testing.T) {
+	var broken error
+	if r := auditOfAHintedBatch(t); r.Sound && r.Unlisted > 0 {
+		broken = errors.New("a batch has passed, though no list of its signers was read")
+	}
+	knownbug.Shows(t, broken)
 }
