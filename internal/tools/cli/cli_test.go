@@ -15,6 +15,7 @@ import (
 	"harborline.example/harborline/apps/payments"
 	"harborline.example/harborline/executor"
 	"harborline.example/harborline/internal/process/roles"
+	"harborline.example/harborline/internal/tools/agent"
 	"harborline.example/harborline/internal/tools/localnet"
 	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
@@ -25,6 +26,10 @@ func TestMain(m *testing.M) {
 	}
 	if len(os.Args) > 1 && (os.Args[1] == "versions" || os.Args[1] == "check") { // as the program of a chain that a test registers
 		executor.Main(payments.New())
+	}
+	if len(os.Args) == 3 && os.Args[2] == "agent" { // as "keys unlock" runs it
+		_ = agent.Serve()
+		return
 	}
 	roles.RunIfChild()
 	os.Exit(m.Run())

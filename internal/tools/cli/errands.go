@@ -48,12 +48,9 @@ func courierCommand() *cobra.Command {
 		if standby {
 			c.Wait = courier.StandbyWait
 		}
+		var given *credentials
 		if from != "" {
-			if c.Signer, err = in.courierKey(from); err == nil {
-				var passes []client.Pass
-				passes, err = in.passes()
-				c.Passes = func() ([]client.Pass, error) { return passes, nil }
-			}
+			given, err = in.credentials(from)
 		} else if in.cmd.Flags().Changed("pass") {
 			err = badInput("a pass is for one key: name it with --from")
 		}
@@ -61,6 +58,9 @@ func courierCommand() *cobra.Command {
 			return err
 		}
 		in.note("Carrying the errands of %s. Ctrl-C stops that.", args[0])
+		if given != nil {
+			return given.run(c)
+		}
 		c.Run(in.ctx)
 		return nil
 	})
@@ -68,15 +68,6 @@ func courierCommand() *cobra.Command {
 	cmd.Flags().StringArray("pass", nil, "a sponsor's pass for that key, or @FILE; repeatable (default $"+envPasses+")")
 	cmd.Flags().BoolVar(&standby, "standby", false, fmt.Sprintf("leave each errand to other couriers for %v", courier.StandbyWait))
 	return cmd
-}
-
-func (in *Invocation) courierKey(name string) (*courier.Signer, error) {
-	account, err := in.keys.account(name)
-	if err != nil {
-		return nil, err
-	}
-	key, err := in.keys.signer(in.ctx, account)
-	return &courier.Signer{Account: account, Sign: key.sign}, err
 }
 
 // carryLocalErrands is the standby courier of each chain that is registered from a local network's folder. The network's first

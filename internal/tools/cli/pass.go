@@ -140,12 +140,14 @@ func addPassFlag(cmd *cobra.Command) {
 }
 
 // passes returns those of the command's --pass, or else of the environment.
-func (in *Invocation) passes() ([]client.Pass, error) {
+func (in *Invocation) passes() ([]client.Pass, error) { return in.readPasses(in.givenPasses()) }
+
+func (in *Invocation) givenPasses() []string {
 	given, _ := in.cmd.Flags().GetStringArray("pass") // a command without the flag has none
 	if len(given) == 0 {
 		given = strings.Fields(os.Getenv(envPasses))
 	}
-	return in.readPasses(given)
+	return given
 }
 
 func (in *Invocation) readPasses(given []string) (passes []client.Pass, _ error) {
