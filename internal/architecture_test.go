@@ -40,7 +40,7 @@ var layers = [][]string{
 	{
 		"proto", "internal/process/api", "internal/process/explorer", "internal/tools/health", "client", "internal/process/transport", "internal/process/host", "internal/process/cohost",
 		"internal/tools/agent", "internal/process/archive", "internal/tools/audit", "internal/tools/indexer", "internal/testing/sim", "internal/sequencer/pool/pooltest",
-		"internal/process/stall", "internal/tools/courier",
+		"internal/process/stall", "internal/tools/courier", "internal/tools/turns",
 	},
 	{
 		"internal/process/layout", "internal/process/daemon", "internal/process/roles", "internal/tools/localnet", "internal/tools/scaffold", "internal/tools/backup", "executor",

@@ -21,15 +21,16 @@ import (
 
 // chain is one EVM chain, as far as the server has followed it.
 type chain struct {
-	client  *client.Client
-	name    string
-	id      client.ChainID
-	options wire.EVMOptions
-	drillID uint64 // zero on a real network
-	config  machine.Config
-	store   *store
-	catchUp *catchUp
-	sponsor *sponsor
+	client   *client.Client
+	name     string
+	id       client.ChainID
+	options  wire.EVMOptions
+	drillID  uint64 // zero on a real network
+	config   machine.Config
+	store    *store
+	catchUp  *catchUp
+	sponsor  *sponsor
+	failures *failures
 	// deadline is the network's, for bundles.
 	deadline client.Slot
 	// versionAt gives the application's.

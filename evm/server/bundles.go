@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -22,9 +21,8 @@ import (
 
 // bundlesAPI lets a wallet that knows only JSON-RPC send bundles, whose legs may be on any chains of the network.
 type bundlesAPI struct {
-	chain    *chain
-	failures *failures
-	dryRuns  *dryRuns
+	chain   *chain
+	dryRuns *dryRuns
 }
 
 type chainView struct {
@@ -101,20 +99,8 @@ type preparedBundle struct {
 }
 
 // PrepareBundle completes a bundle by a dry run, which finds its messages and the gas of the calls that state none.
-func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (prepared *preparedBundle, err error) {
-	var chains []string
-	for _, leg := range args.Legs {
-		chains = append(chains, leg.Chain)
-	}
-	err = a.dryRuns.run(ctx, chains, func() error {
-		prepared, err = a.prepare(ctx, args)
-		return err
-	})
-	return prepared, err
-}
-
-func (a bundlesAPI) prepare(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
-	c, signer := a.chain.client, client.EthereumSigner(args.From)
+func (a bundlesAPI) PrepareBundle(ctx context.Context, args bundleArgs) (*preparedBundle, error) {
+	signer := client.EthereumSigner(args.From)
 	draft := client.Draft{Decider: cmp.Or(args.Decider, defaultDecider(&args)), Passes: args.Passes}
 	for _, amount := range args.Amounts {
 		draft.Amounts = append(draft.Amounts,
@@ -135,15 +121,7 @@ func (a bundlesAPI) prepare(ctx context.Context, args bundleArgs) (*preparedBund
 			draft.Legs[i].Args, estimates = &e.leg, append(estimates, e)
 		}
 	}
-	s, run, err := c.Prepare(ctx, draft)
-	if slices.ContainsFunc(estimates, func(e *estimate) bool { return len(e.open) > 0 }) && err == nil {
-		for _, e := range estimates {
-			err = errors.Join(err, e.learn(run))
-		}
-		if err == nil {
-			s, run, err = c.Prepare(ctx, draft)
-		}
-	}
+	s, run, err := prepareWithGas(estimates, func() (*client.Submission, *client.DryRun, error) { return a.prepare(ctx, draft) })
 	if client.CodeOf(err) == client.CodeWouldAbort {
 		at := run.Failure()
 		reason := reasonView{draft.Legs[at].Chain, client.Failed.String(), run.Legs[at].Code, run.Legs[at].Detail}
@@ -153,6 +131,20 @@ func (a bundlesAPI) prepare(ctx context.Context, args bundleArgs) (*preparedBund
 	}
 	typed, err := s.ForOthers().TypedData(signer) // anyone may ask, for any signer
 	return &preparedBundle{s.Bytes(), typed}, err
+}
+
+// prepare is the client's, in the caller's turn.
+func (a bundlesAPI) prepare(ctx context.Context, draft client.Draft) (s *client.Submission, run *client.DryRun, err error) {
+	c := a.chain.client
+	given, err := client.Build(c.Network(), draft)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = a.dryRuns.runOf(ctx, c.Network(), given, func() (err error) {
+		s, run, err = c.Prepare(ctx, draft)
+		return err
+	})
+	return s, run, err
 }
 
 // defaultDecider is the leg that sets the first amount, or else the last one. That is where a swap usually is.
@@ -173,50 +165,6 @@ func (a bundlesAPI) hasCalls(chain, method string) bool {
 	n := a.chain.client.Network()
 	id, listed := n.ChainNamed(chain)
 	return listed && n.Chain(id).App == machine.Name
-}
-
-// estimate finds the gas of a leg's calls that state none. Without it the leg would count as a large one.
-type estimate struct {
-	position int
-	leg      record.Leg
-	open     map[int]*record.Call // by position among all its calls
-}
-
-func newEstimate(position int, args string) (*estimate, error) {
-	e := &estimate{position: position, open: map[int]*record.Call{}}
-	if err := decodeStrictly([]byte(args), &e.leg); err != nil {
-		return nil, err
-	}
-	for i, call := range e.leg.AllCalls() {
-		if call.Gas == 0 {
-			e.open[i] = call
-		}
-	}
-	return e, nil
-}
-
-// learn leaves room for the gas that a call may not pass on, and for two slots that are empty by the time that it runs.
-func (e *estimate) learn(run *client.DryRun) error {
-	const spareGas = 40_000
-	var result record.LegResult
-	if err := json.Unmarshal(run.Legs[e.position].Result, &result); err != nil {
-		return err
-	}
-	for i, used := range slices.Concat(result.Calls, result.Then) {
-		if call := e.open[i]; call != nil && used.Gas > 0 {
-			call.Gas = used.Gas + used.Gas/8 + spareGas
-		}
-	}
-	var total uint64
-	for _, call := range e.leg.AllCalls() {
-		total += call.Gas
-	}
-	for _, call := range e.open {
-		if total > record.MaxLegGas { // then they have to share what is left
-			call.Gas = 0
-		}
-	}
-	return nil
 }
 
 type reasonView struct {
@@ -275,11 +223,11 @@ func (a bundlesAPI) SendBundle(ctx context.Context, submission, signature hexuti
 	if err != nil {
 		return nil, err
 	}
-	o, err := a.failures.limit(ctx, jsonrpc.CallerOf(ctx), atStake, func() (*client.Outcome, error) {
+	o, err := a.chain.failures.limit(ctx, jsonrpc.CallerOf(ctx), atStake, func() (*client.Outcome, error) {
 		if err := s.AddEthereumSignature(unsigned[0], signature); err != nil {
 			return nil, err
 		}
-		return a.chain.submitBundle(ctx, s.ForOthers(), unsigned[0])
+		return a.chain.submitBundle(ctx, a.dryRuns, s.ForOthers(), unsigned[0])
 	})
 	if client.IsDeclined(err) || client.CodeOf(err) == client.CodeExpired {
 		return nil, &jsonrpc.Error{Code: codeDeclined, Message: err.Error(), Data: client.CodeOf(err)}

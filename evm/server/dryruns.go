@@ -2,32 +2,54 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
-	"strings"
 
+	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/server/jsonrpc"
+	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/tools/turns"
 )
 
-// dryRuns shares those out, since gateways take all callers' for the server's. They first queue by their set of chains, so those
-// that wait for a stopped chain are in no others' way.
+// dryRuns shares those out among callers, since gateways take all of them for the server's.
 type dryRuns struct {
-	own     *jsonrpc.Places[callersRoute]
-	byRoute *jsonrpc.Places[string]
-	all     *jsonrpc.Turns
+	turns *turns.DryRuns[jsonrpc.Caller]
 }
 
-type callersRoute struct {
-	caller jsonrpc.Caller
-	route  string
+func newDryRuns() *dryRuns { return &dryRuns{turns.NewDryRuns[jsonrpc.Caller]()} }
+
+func (d *dryRuns) run(ctx context.Context, cost turns.Cost, work func() error) error {
+	err := d.turns.Run(ctx, jsonrpc.CallerOf(ctx), cost, work)
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return jsonrpc.ErrBusy
+	}
+	return err
 }
 
-func newDryRuns() *dryRuns {
-	return &dryRuns{jsonrpc.NewPlaces[callersRoute](16), jsonrpc.NewPlaces[string](64), jsonrpc.NewTurns(512, 128)}
+func routeOf(chains ...wire.ChainID) string { return fmt.Sprint(slices.Sorted(slices.Values(chains))) }
+
+// costOf is that of a submission's dry run, in which even a lone transaction pays nothing.
+func costOf(n *client.Network, submission *client.Submission) (cost turns.Cost, _ error) {
+	var s wire.Submission
+	if err := codec.Decode(submission.Bytes(), &s); err != nil {
+		return cost, err
+	}
+	chains := make([]wire.ChainID, len(s.Legs))
+	for i := range s.Legs {
+		chains[i] = s.Header.Legs[i].Chain
+		cost.Gas = max(cost.Gas, n.UnpaidGas(chains[i], &s.Legs[i], true))
+	}
+	cost.Route = routeOf(chains...)
+	return cost, nil
 }
 
-func (d *dryRuns) run(ctx context.Context, chains []string, work func() error) error {
-	route := strings.Join(slices.Sorted(slices.Values(chains)), " ")
-	return d.own.Run(ctx, callersRoute{jsonrpc.CallerOf(ctx), route}, func() error {
-		return d.byRoute.Run(ctx, route, func() error { return d.all.Run(ctx, work) })
-	})
+// runOf does work that is a dry run of a submission.
+func (d *dryRuns) runOf(ctx context.Context, n *client.Network, s *client.Submission, work func() error) error {
+	cost, err := costOf(n, s)
+	if err != nil {
+		return err
+	}
+	return d.run(ctx, cost, work)
 }

@@ -2,9 +2,7 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -108,6 +106,15 @@ func (f *failures) room() time.Duration {
 func (f *failures) limit(
 	ctx context.Context, caller jsonrpc.Caller, s stake, submit func() (*client.Outcome, error),
 ) (*client.Outcome, error) {
+	return f.limitBehind(ctx, caller, s, func() (func(), error) { return func() {}, nil }, submit)
+}
+
+// gate is passed by a bundle that its caller can afford, and left once the server can too.
+type gate func() (leave func(), _ error)
+
+func (f *failures) limitBehind(
+	ctx context.Context, caller jsonrpc.Caller, s stake, g gate, submit func() (*client.Outcome, error),
+) (*client.Outcome, error) {
 	f.mu.Lock()
 	own := f.of(caller)
 	ownLane, leaveOwn := f.join(own, s.route)
@@ -115,7 +122,7 @@ func (f *failures) limit(
 	f.mu.Unlock()
 	defer leaveOwn()
 	defer leaveShared()
-	if err := f.admit(ctx, own, ownLane, sharedLane, s); err != nil {
+	if err := f.admit(ctx, own, ownLane, sharedLane, s, g); err != nil {
 		return nil, err
 	}
 	var end *client.Outcome
@@ -131,7 +138,7 @@ func (f *failures) limit(
 
 // admit waits until the caller and the server could both afford a failure. The more a caller or a route has taken, the more of the
 // server's room it must leave to others: a caller up to half, and a route up to a quarter.
-func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLane *lane, s stake) error {
+func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLane *lane, s stake, g gate) error {
 	if err := takeTurn(ctx, ownLane.turn); err != nil {
 		return err
 	}
@@ -150,7 +157,7 @@ func (f *failures) admit(ctx context.Context, own *allowance, ownLane, sharedLan
 	if err := f.claim(ctx, own, debt); err != nil {
 		return err
 	}
-	err := f.takeRoom(ctx, own, sharedLane, s)
+	err := f.takeRoom(ctx, own, sharedLane, s, g)
 	if err != nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -176,7 +183,12 @@ func (f *failures) claim(ctx context.Context, own *allowance, debt time.Duration
 	})
 }
 
-func (f *failures) takeRoom(ctx context.Context, own *allowance, sharedLane *lane, s stake) error {
+func (f *failures) takeRoom(ctx context.Context, own *allowance, sharedLane *lane, s stake, g gate) error {
+	leave, err := g()
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if err := takeTurn(ctx, sharedLane.turn); err != nil {
 		return err
 	}
@@ -258,6 +270,5 @@ func stakeOf(n *client.Network, submission []byte) (stake, error) {
 		chains[i] = s.Header.Legs[i].Chain
 		gas += n.UnpaidGas(chains[i], &s.Legs[i], len(s.Legs) > 1)
 	}
-	slices.Sort(chains)
-	return stake{fmt.Sprint(chains), gas}, nil
+	return stake{routeOf(chains...), gas}, nil
 }

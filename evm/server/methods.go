@@ -26,7 +26,7 @@ func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 	s.Register("txpool", jsonrpc.Costly, poolAPI{p})
 	s.Register("net", jsonrpc.Quick, netAPI{c})
 	s.Register("web3", jsonrpc.Quick, web3API{})
-	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newFailures(), newDryRuns()})
+	s.Register("harborline", jsonrpc.Waiting, bundlesAPI{c, newDryRuns()})
 
 	s.CatchUp, s.Lacks = c.catchUp.await, lacks
 	s.CatchUpFor("eth_getTransactionCount", "eth_fillTransaction", "eth_estimateGas")

@@ -138,7 +138,7 @@ func openChain(cfg Config) (_ *chain, identity []byte, _ error) {
 	if n.Genesis.Drill {
 		c.drillID = n.EVMID(id)
 	}
-	c.sponsor, c.deadline = &sponsor{key: cfg.Sponsor}, n.Params.Deadline
+	c.sponsor, c.failures, c.deadline = &sponsor{key: cfg.Sponsor}, newFailures(), n.Params.Deadline
 	c.rulesAt = func(slot client.Slot) wire.Rules { return n.ChainRulesAt(id, slot) }
 	c.versionAt = func(slot client.Slot) uint32 { return n.Chain(id).VersionAt(slot) }
 	return c, crypto.Keccak256(n.ID[:], n.Chain(id).Genesis[:], []byte(c.name)), nil

@@ -19,6 +19,7 @@ import (
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/evm/server/jsonrpc"
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/tools/turns"
 )
 
 func TestOneCallersFiltersLeaveRoomForAnothers(t *testing.T) {
@@ -68,7 +69,7 @@ type stuckAPI struct {
 }
 
 func (a stuckAPI) Prepare(ctx context.Context, chains []string) (bool, error) {
-	return true, a.dryRuns.run(ctx, chains, func() error {
+	return true, a.dryRuns.run(ctx, turns.Cost{Route: fmt.Sprint(chains)}, func() error {
 		if slices.Contains(chains, "stuck") {
 			<-ctx.Done()
 		}

@@ -51,12 +51,15 @@ func (c *chain) passesOf(carrier client.PublicKey) ([]client.Pass, error) {
 
 // submitBundle submits a wallet's bundle, with a pass for its leg on this chain if the server is a sponsor.
 // An abort pays nothing, so only a bundle that succeeds in a dry run gets one.
-func (c *chain) submitBundle(ctx context.Context, s *client.Submission, wallet client.PublicKey) (*client.Outcome, error) {
+func (c *chain) submitBundle(ctx context.Context, d *dryRuns, s *client.Submission, wallet client.PublicKey) (*client.Outcome, error) {
 	if c.sponsor.key == nil {
 		return c.client.Submit(ctx, s)
 	}
-	run, err := c.client.Try(ctx, s)
-	if err != nil {
+	var run *client.DryRun
+	if err := d.runOf(ctx, c.client.Network(), s, func() (err error) {
+		run, err = c.client.Try(ctx, s)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	if at := run.Failure(); at >= 0 {

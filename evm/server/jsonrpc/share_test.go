@@ -123,7 +123,7 @@ func TestWorkInSeriesDoesNotQueueBehindItsCallersReads(t *testing.T) {
 	s.Register("t", Quick, noticeAPI{notice})
 	require.NoError(t, conn.Write(ctx, websocket.MessageText, []byte(callOf("t_notice", ""))))
 	expect(`"result":"0x`)
-	for range s.quick.byCaller.each {
+	for range s.quick.byCaller.Each() {
 		go post(s, "127.0.0.1", callOf("t_pass", ""))
 		<-gate.entered
 	}

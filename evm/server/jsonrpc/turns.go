@@ -2,9 +2,10 @@ package jsonrpc
 
 import (
 	"context"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"harborline.example/harborline/internal/tools/turns"
 )
 
 // Turns bounds how much work of one kind runs at once. Work takes a place of its caller's, and then one of all. So no caller has more
@@ -33,38 +34,17 @@ func holding(ctx context.Context, place *semaphore.Weighted, work func() error) 
 }
 
 // Places bounds the work that runs at once for each key.
-type Places[K comparable] struct {
-	each  int64
-	mu    sync.Mutex
-	byKey map[K]*placesOfOne
-}
-
-type placesOfOne struct {
-	*semaphore.Weighted
-	users int // that have one or wait
-}
+type Places[K comparable] struct{ *turns.Places[K] }
 
 // NewPlaces takes how many each key has.
-func NewPlaces[K comparable](each int) *Places[K] {
-	return &Places[K]{each: int64(each), byKey: map[K]*placesOfOne{}}
-}
+func NewPlaces[K comparable](each int) *Places[K] { return &Places[K]{turns.NewPlaces[K](int64(each))} }
 
 // Run does work in one of a key's places. It gives ErrBusy if the context ends before.
 func (p *Places[K]) Run(ctx context.Context, key K, work func() error) error {
-	p.mu.Lock()
-	own := p.byKey[key]
-	if own == nil {
-		own = &placesOfOne{Weighted: semaphore.NewWeighted(p.each)}
-		p.byKey[key] = own
+	leave, err := p.Take(ctx, key, 1)
+	if err != nil {
+		return ErrBusy
 	}
-	own.users++
-	p.mu.Unlock()
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if own.users--; own.users == 0 {
-			delete(p.byKey, key)
-		}
-	}()
-	return holding(ctx, own.Weighted, work)
+	defer leave()
+	return work()
 }

@@ -14,20 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/errand"
 )
 
-const (
-	// The pause after a failed attempt doubles from the first to the longest.
-	firstPause, longestPause = 20 * time.Millisecond, 2 * time.Second
-	// attemptsAtOnce bounds the attempts for each list of chains, so that a chain which is down delays no errand without it.
-	attemptsAtOnce = 512
-	// StandbyWait is the Wait of a courier that is to carry only what another has missed.
-	StandbyWait = 250 * time.Millisecond
-)
+// StandbyWait is the Wait of a courier that is to carry only what another has missed.
+const StandbyWait = 250 * time.Millisecond
 
 // Signer signs the legs.
 type Signer struct {
@@ -43,35 +36,23 @@ type Courier struct {
 	Signer *Signer
 	// Passes, unless it is nil, gives the Signer's for each attempt.
 	Passes func() ([]client.Pass, error)
+	// Submit, unless it is nil, stands in for the Client's.
+	Submit func(_ context.Context, party string, _ *client.Submission) (*client.Outcome, error)
 	// Wait is how long an errand is left to other couriers. That goes on, for up to half its life, while they still carry older ones.
 	Wait time.Duration
 	// Tell hears of each errand that lapses, and of a failure to follow the home. Calls to it do not overlap.
 	Tell func(text string)
 
-	mu     sync.Mutex
-	tasks  map[sig.Hash]*task
-	routes map[string]*route
-	others progress
-}
-
-// task is the effort to carry one errand.
-type task struct {
-	stop    context.CancelFunc
-	heard   time.Time
-	begun   bool  // it is no longer left to others
-	failure error // of its last attempt
-}
-
-// route has a place for each attempt on one list of chains.
-type route struct {
-	places chan struct{}
-	tasks  int
+	mu       sync.Mutex
+	tasks    map[sig.Hash]*task
+	schedule *schedule
+	others   progress
 }
 
 // Run carries errands until the context ends. After any failure, such as a recovery that has lost slots, it begins anew.
 func (c *Courier) Run(ctx context.Context) {
 	for told := ""; ctx.Err() == nil; sleep(ctx, longestPause) {
-		c.tasks, c.routes = map[sig.Hash]*task{}, map[string]*route{}
+		c.tasks, c.schedule = map[sig.Hash]*task{}, newSchedule()
 		if err := c.follow(ctx); ctx.Err() == nil && err != nil && err.Error() != told {
 			told = err.Error()
 			c.Tell(fmt.Sprintf("The courier cannot follow %s, and keeps trying: %s", c.Home, told))
@@ -126,6 +107,8 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 		delete(c.tasks, news.ID)
 		if news.Event == errand.EventDone && !t.begun {
 			c.others.note(t.heard, time.Now(), c.Wait)
+		} else if news.Event == errand.EventDone {
+			c.schedule.credit(t.statedCost())
 		} else if news.Event == errand.EventLapsed && t.failure != nil {
 			c.Tell(fmt.Sprintf("The errand %s has lapsed. Its last attempt: %v", news.ID, t.failure))
 		} else if news.Event == errand.EventLapsed {
@@ -136,20 +119,13 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 		return
 	}
 	ctx, stop := context.WithCancel(ctx)
-	t, chains := &task{stop: stop, heard: time.Now()}, fmt.Sprint(slices.Sorted(slices.Values(news.Placed.Chains())))
-	if c.tasks[news.ID] = t; c.routes[chains] == nil {
-		c.routes[chains] = &route{places: make(chan struct{}, attemptsAtOnce)}
-	}
-	r := c.routes[chains]
-	r.tasks++
+	t := &task{Attempt: Attempt{Placed: news.Placed}, courier: c, stop: stop, heard: time.Now()}
+	c.tasks[news.ID] = t
 	group.Go(func() error {
 		defer stop()
-		c.carry(ctx, t, &Attempt{Placed: news.Placed}, r)
+		c.carry(ctx, t)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if r.tasks--; r.tasks == 0 {
-			delete(c.routes, chains)
-		}
 		if c.tasks[news.ID] == t {
 			delete(c.tasks, news.ID)
 		}
@@ -157,25 +133,14 @@ func (c *Courier) take(ctx context.Context, group *errgroup.Group, news errand.N
 	})
 }
 
-// carry tries until the errand is over. One that is past its end is kept for a while, so that its lapse can be told with the reason.
-func (c *Courier) carry(ctx context.Context, t *task, e *Attempt, r *route) {
-	c.standBy(ctx, t, e.Until.Std().Sub(client.Now(c.Client.Network()))/2)
-	for pause := firstPause; client.Now(c.Client.Network()).Before(e.Until.Std()); pause = min(2*pause, longestPause) {
-		select {
-		case <-ctx.Done():
-			return
-		case r.places <- struct{}{}:
-		}
-		over, err := c.attempt(ctx, e)
-		if <-r.places; over && client.Now(c.Client.Network()).Before(e.Until.Std()) {
-			return
-		} else if !over && ctx.Err() == nil {
-			c.mu.Lock()
-			t.failure = err
-			c.mu.Unlock()
-		}
-		sleep(ctx, pause)
-	}
+// carry tries until the errand is over. It is then kept for a while, for the news of its commit, or so that its lapse can be told with
+// the reason.
+func (c *Courier) carry(ctx context.Context, t *task) {
+	life := t.Until.Std().Sub(client.Now(c.Client.Network()))
+	open, end := context.WithTimeout(ctx, life)
+	defer end()
+	c.standBy(open, t, life/2)
+	c.schedule.pursue(open, t.Party, t)
 	sleep(ctx, longestPause)
 }
 
@@ -189,35 +154,6 @@ func (c *Courier) standBy(ctx context.Context, t *task, longest time.Duration) {
 		begun = t.begun
 		c.mu.Unlock()
 	}
-}
-
-// attempt submits the errand if its dry run succeeds. It returns an error unless the errand is over.
-func (c *Courier) attempt(ctx context.Context, e *Attempt) (over bool, err error) {
-	if c.Passes != nil {
-		if e.Passes, err = c.Passes(); err != nil {
-			return false, err
-		}
-	}
-	signer := c.Signer
-	if signer == nil {
-		key := sig.GenerateKey()
-		signer = &Signer{key.Public(), func(digest client.Hash) (client.Signature, error) { return key.Sign(digest), nil }}
-	}
-	e.Signer = signer.Account
-	s, run, err := e.Prepare(ctx, c.Client)
-	if run != nil && run.Legs[slices.Index(e.Chains(), e.Home)].Code == app.ErrNoErrand.Code { // only the home is believed about that
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	if err := s.SignAt(client.Position{}, signer.Account, signer.Sign); err != nil { // errands have no order
-		return false, err
-	}
-	outcome, err := c.Client.Submit(ctx, s)
-	if err == nil && !outcome.Committed() {
-		err = fmt.Errorf("%s aborted it: %v", outcome.Culprit, outcome.Reason)
-	}
-	return err == nil, err
 }
 
 // Attempt is an errand's bundle in the making.
