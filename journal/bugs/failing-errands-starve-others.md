@@ -27,9 +27,9 @@
 
 **After.** In the same two cases no bundle failed and no errand lapsed, and funded errands took at worst 80 ms. Beside 128 looping calls, a bundle took under 80 ms.
 
-**Cost.** With a whole network on 4 cores of a shared machine, 8 callers with 16 calls each got 1,099 bundles prepared a second, against 1,883 before. 1,000 sound errands of one party took 1.8 s, against 3.2 s. Each figure is of one run.
+**Cost.** With a whole network on 4 cores of a shared machine, 8 callers with 16 calls each got 1,099 bundles prepared a second, against 1,883 before. 1,000 sound errands of one party took 1.8 s, against 3.2 s. One caller's 5,000 dry runs of 1,000,000 gas took 24 s in two runs, against 14 s. The other figures are of one run each.
 A bundle whose call needs over 250,000 gas, or fails, takes one more dry run. Two large dry runs on one set of chains run at once, where 64 did. An errand that fails at first can wait for its own party's other repeats.
 
-**What is left.** Many parties that each pay for an errand still delay others' errands of the same size by one dry run each, and their repeats by one rest each. A courier cannot tell those from as many users.
+**What is left.** Many parties that each pay for an errand still delay others' errands of the same size by one dry run each, and their repeats by one rest each. A courier cannot tell those from as many users. `TestManyPartiesDelayNoErrandOfTheirOwnSize` shows it, and is expected to fail.
 
 **Tests.** `TestErrandsThatBurnGasDelayOnlyTheirParties`, `TestUnfundedErrandsLeaveAQuotaToOthers`, `TestCommitsPayForRepeats`, `TestNoFloodOfLargeDryRunsKeepsAnotherWaiting`, `TestErrandsThatAbortLeaveTheServersAllowanceToItsCallers` and `TestOnlyACallThatNeedsItIsTriedWithAllOfALegsGas`.

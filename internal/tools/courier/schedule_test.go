@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/tools/turns"
 )
 
@@ -107,4 +108,18 @@ func TestCommitsPayForRepeats(t *testing.T) {
 		s.tasks.Wait()
 		require.Less(t, time.Duration(slowest.Load()), 100*time.Millisecond)
 	})
+}
+
+func TestManyPartiesDelayNoErrandOfTheirOwnSize(t *testing.T) {
+	var broken error
+	inScene(t, func(_ *testing.T, s *scene) {
+		for i := range 400 {
+			s.tasks.Go(func() { s.carry(fmt.Sprint(i), 5_000_000, always) })
+		}
+		synctest.Wait()
+		if took := s.carry("sound", 5_000_000, 0); took > time.Second {
+			broken = fmt.Errorf("a large errand waited for %v behind those of 400 parties", took)
+		}
+	})
+	knownbug.Shows(t, broken)
 }
