@@ -199,6 +199,7 @@ func chainRegisterCommand() *cobra.Command {
 			"    --executor KEY@10.0.0.7:7500 --executor KEY@10.0.0.8:7500 --executor KEY@10.0.0.9:7500",
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
+		args[0] = withoutSlash(args[0])
 		if err := checkChainName(args[0]); err != nil {
 			return err
 		}

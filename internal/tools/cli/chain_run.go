@@ -40,6 +40,7 @@ func chainRunCommand() *cobra.Command {
 			"  harborline chain run shop-2 --module shop --shared shops",
 		Args: cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
+		args[0] = withoutSlash(args[0])
 		return r.run(in, args[0], func(ctx context.Context, c *crew) error {
 			if err := c.greet(); err != nil {
 				return err

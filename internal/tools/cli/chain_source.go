@@ -42,6 +42,9 @@ func (s *source) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.program, "program", "", "the chain's program, if it is built already")
 }
 
+// withoutSlash takes a chain's name as a shell completes its folder.
+func withoutSlash(name string) string { return strings.TrimSuffix(name, "/") }
+
 func (s *source) folder(name string) string {
 	if info, err := os.Stat(name); s.module == "" && err == nil && info.IsDir() {
 		return name

@@ -24,6 +24,12 @@ func TestABanksAccountsInTextAreRefused(t *testing.T) {
 	f.run(0, f.registration("hex", ""))
 }
 
+func TestAChainIsNamedAsAShellCompletesItsFolder(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, f.registration("shop/", ""), "registered shop")
+	f.run(exitBadInput, "chain run other/", "harborline chain new other")
+}
+
 func TestOtherGenesisDataMayHaveText(t *testing.T) {
 	text := strings.Repeat("some words ", 10)
 	for _, data := range []string{text, `{"version":1}` + "\n" + text, `{"version":1,"balance":5}` + strings.Repeat("\n", 64)} {
