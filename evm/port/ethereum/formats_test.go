@@ -5,10 +5,12 @@ import (
 	"math/rand"
 	"testing"
 	"testing/quick"
+	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/evm/devkeys"
 	"harborline.example/harborline/evm/port/ethereum"
 )
 
@@ -27,7 +29,11 @@ func TestNoContractCanCloseWhileItsPortIsOpen(t *testing.T) {
 		{Delay: 3 * day, Notice: 7 * day, Silence: 14 * day},
 		{Delay: math.MaxUint32/6 + 1, Silence: math.MaxUint32},
 	} {
-		_, err := ethereum.Deploy(t.Context(), nil, nil, terms, nil)
-		require.ErrorContains(t, err, "silence_seconds must be at least")
+		synctest.Test(t, func(t *testing.T) {
+			p := newPool(0)
+			_, err := ethereum.Deploy(t.Context(), p.dial(t), devkeys.Accounts()[0].Private(), terms, nil)
+			require.ErrorContains(t, err, "silence_seconds must be at least")
+			require.Nil(t, p.waiting)
+		})
 	}
 }

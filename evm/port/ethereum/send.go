@@ -32,7 +32,8 @@ const (
 // Transact sends any transaction, and waits for its success. Without an address it creates a contract. It takes the key's first
 // free nonce in a block, so it replaces what an earlier process has left waiting. Nothing else may use the key meanwhile.
 //
-// Once the transaction may be out, no failure of the node ends the wait: only ctx does, or a block that has used the nonce.
+// Once the transaction may be out, no failure of the node ends the wait: only ctx does, a block that has used the nonce, or the
+// loss of an earlier transaction of the key, which no block can pass over.
 func Transact(ctx context.Context, node *ethclient.Client, key *ecdsa.PrivateKey, to *common.Address, data []byte) (*types.Receipt, error) {
 	s := &sending{node: node, key: key, from: common.Address(AddressOf(key))}
 	if err := s.begin(ctx, to, data); err != nil {
@@ -56,6 +57,8 @@ type sending struct {
 	from common.Address
 	tx   types.DynamicFeeTx
 	sent []common.Hash // the forms of it that may be out
+	// gapSince is when the node began to lack an earlier transaction of the key, or zero.
+	gapSince time.Time
 }
 
 func (s *sending) begin(ctx context.Context, to *common.Address, data []byte) (err error) {
@@ -154,7 +157,9 @@ func (s *sending) await(ctx context.Context) (*types.Receipt, error) {
 	since, used := time.Now(), false
 	for pause := firstLook; ; pause = min(2*pause, longestLook) {
 		next, err := askOnce(ctx, s.nextNonce)
-		if err == nil && next > s.tx.Nonce {
+		if err == nil && s.isStranded(next) {
+			return nil, fmt.Errorf("the chain has lost an earlier transaction of %s, without which no block takes %s", s.from, s.sent[len(s.sent)-1])
+		} else if err == nil && next > s.tx.Nonce {
 			if !used {
 				since, used = time.Now(), true
 			}
@@ -173,6 +178,17 @@ func (s *sending) await(ctx context.Context) (*types.Receipt, error) {
 			return nil, fmt.Errorf("a block may still take the transaction, as one of %v: %w", s.sent, ctx.Err())
 		}
 	}
+}
+
+// isStranded reports whether a reorganization has left a gap before the nonce. It allows for a node that lags, or mines the lost one again.
+func (s *sending) isStranded(next uint64) bool {
+	if next >= s.tx.Nonce {
+		s.gapSince = time.Time{}
+		return false
+	} else if s.gapSince.IsZero() {
+		s.gapSince = time.Now()
+	}
+	return time.Since(s.gapSince) >= raiseAfter
 }
 
 // receipt returns nothing if the node has denied each of those that were sent.

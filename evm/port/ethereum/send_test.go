@@ -32,6 +32,8 @@ type pool struct {
 	// fault may fail a request, before or after the node has acted on it.
 	fault          func(r *http.Request, method string, acted bool) error
 	waiting, mined *types.Transaction
+	earlier        uint64 // how many of the key's transactions its blocks had before
+	errorPage      string // unless it is empty, the answer to every request
 }
 
 func newPool(needs int64) *pool {
@@ -48,6 +50,8 @@ func (p *pool) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	} else if err := p.fault(r, q.Method, false); err != nil {
 		return nil, err
+	} else if p.errorPage != "" {
+		return &http.Response{StatusCode: http.StatusNotFound, Status: "404 Not Found", Body: io.NopCloser(bytes.NewBufferString(p.errorPage))}, nil
 	}
 	answer := map[string]any{"jsonrpc": "2.0", "id": q.ID}
 	if result, err := p.answer(q.Method, q.Params); err != nil {
@@ -71,11 +75,13 @@ func (p *pool) answer(method string, args []json.RawMessage) (any, error) {
 	case method == "eth_sendRawTransaction" && tx.UnmarshalBinary(raw) == nil:
 		return tx.Hash(), p.take(tx)
 	case method == "eth_getTransactionReceipt" && p.mined != nil && p.mined.Hash() == common.Hash(raw):
-		return &types.Receipt{Status: types.ReceiptStatusSuccessful, TxHash: p.mined.Hash(), Logs: []*types.Log{}}, nil
+		return &types.Receipt{Status: types.ReceiptStatusSuccessful, TxHash: p.mined.Hash(), BlockNumber: common.Big1, Logs: []*types.Log{}}, nil
 	case method == "eth_getTransactionReceipt":
 		return nil, nil
 	case method == "eth_getTransactionCount" && p.mined != nil:
-		return hexutil.Uint64(1), nil
+		return hexutil.Uint64(p.earlier + 1), nil
+	case method == "eth_getTransactionCount":
+		return hexutil.Uint64(p.earlier), nil
 	}
 	return hexutil.Uint64(map[string]int64{
 		"eth_chainId": 1, "eth_estimateGas": 80_000, "eth_maxPriorityFeePerGas": params.GWei, "eth_gasPrice": 3 * params.GWei, "eth_getBalance": p.balance,
@@ -95,7 +101,7 @@ func (p *pool) take(tx *types.Transaction) error {
 	case p.waiting != nil && (!outbids(tx.GasTipCap(), p.waiting.GasTipCap()) || !outbids(tx.GasFeeCap(), p.waiting.GasFeeCap())):
 		return errors.New("replacement transaction underpriced")
 	}
-	if p.waiting = tx; tx.GasTipCap().Int64() >= p.needs {
+	if p.waiting = tx; tx.GasTipCap().Int64() >= p.needs && tx.Nonce() == p.earlier {
 		p.mined = tx
 	}
 	return nil
@@ -104,9 +110,13 @@ func (p *pool) take(tx *types.Transaction) error {
 func (p *pool) transact(t *testing.T, within time.Duration) (*types.Receipt, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
-	c, err := rpc.DialOptions(ctx, "https://node.example/v2/"+secret, rpc.WithHTTPClient(&http.Client{Transport: p}))
+	return ethereum.Transact(ctx, p.dial(t), devkeys.Accounts()[0].Private(), &common.Address{1}, nil)
+}
+
+func (p *pool) dial(t *testing.T) *ethclient.Client {
+	c, err := rpc.DialOptions(t.Context(), "https://node.example/v2/"+secret, rpc.WithHTTPClient(&http.Client{Transport: p}))
 	require.NoError(t, err)
-	return ethereum.Transact(ctx, ethclient.NewClient(c), devkeys.Accounts()[0].Private(), &common.Address{1}, nil)
+	return ethclient.NewClient(c)
 }
 
 func (p *pool) requireMined(t *testing.T, within time.Duration) {
@@ -201,6 +211,30 @@ func TestATransactionThatLosesItsNonceFails(t *testing.T) {
 	})
 }
 
+func TestATransactionBehindALostOneFails(t *testing.T) {
+	for gap, isLost := range map[time.Duration]bool{30 * time.Second: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, until := newPool(0), time.Now().Add(gap)
+			p.earlier = 4
+			p.fault = func(_ *http.Request, method string, _ bool) error {
+				if time.Now().After(until) {
+					p.earlier = 4
+				} else if method == "eth_sendRawTransaction" {
+					p.earlier = 3
+				}
+				return nil
+			}
+			if !isLost {
+				p.requireMined(t, 2*time.Minute)
+				return
+			}
+			_, err := p.transact(t, 2*time.Minute)
+			require.ErrorContains(t, err, "has lost an earlier transaction")
+			p.requireMined(t, time.Minute) // the next one fills the gap
+		})
+	}
+}
+
 func TestNoErrorHasTheKeyInANodesURL(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPool(0)
@@ -209,6 +243,15 @@ func TestNoErrorHasTheKeyInANodesURL(t *testing.T) {
 		require.ErrorContains(t, err, "node.example")
 		require.NotContains(t, err.Error(), secret)
 	})
+	for page, shown := range map[string]string{"Cannot POST /v2/" + secret: "404", `{"error":{"message":"no such plan"},"path":"/v2/` + secret + `"}`: "no such plan"} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPool(0)
+			p.errorPage = page
+			_, err := p.transact(t, time.Minute)
+			require.ErrorContains(t, err, shown)
+			require.NotContains(t, err.Error(), secret)
+		})
+	}
 	for _, url := range []string{"node.example/v2/", "https://node.example:port/v2/", "htps://node.example/v2/"} {
 		_, err := ethereum.Dial(t.Context(), url+secret)
 		require.Error(t, err)

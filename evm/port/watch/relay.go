@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/evm/port"
 	"harborline.example/harborline/evm/port/ethereum"
@@ -34,6 +35,17 @@ func (r *Relay) Run(ctx context.Context) error {
 	return r.every(r.Pause, "the relay's work", func(ctx context.Context) error { return cmp.Or(r.advance(ctx), r.claim(ctx)) })(ctx)
 }
 
+// send counts as a failure from staleAfter on, since the relay does nothing else meanwhile.
+func (r *Relay) send(ctx context.Context, method string, args ...any) error {
+	late := time.AfterFunc(staleAfter, func() { r.failing.Add(1) })
+	defer func() {
+		if !late.Stop() {
+			r.failing.Add(-1)
+		}
+	}()
+	return r.Contract.Send(ctx, r.Key, method, args...)
+}
+
 func (r *Relay) advance(ctx context.Context) error {
 	view := r.Contract.Latest(ctx)
 	state, err := view.State()
@@ -51,7 +63,7 @@ func (r *Relay) advance(ctx context.Context) error {
 		if view.Block.Time < state.ProposedAt+state.Delay || *state.Proposed != own {
 			return nil
 		}
-		return r.Contract.Send(ctx, r.Key, "accept")
+		return r.send(ctx, "accept")
 	}
 	var signatures [][]byte
 	for _, warden := range state.Wardens {
@@ -62,7 +74,7 @@ func (r *Relay) advance(ctx context.Context) error {
 	if uint64(len(signatures)) < state.Threshold {
 		return nil
 	}
-	return r.Contract.Send(ctx, r.Key, "propose", own, signatures[:state.Threshold])
+	return r.send(ctx, "propose", own, signatures[:state.Threshold])
 }
 
 func (r *Relay) claim(ctx context.Context) error {
@@ -83,7 +95,7 @@ func (r *Relay) claim(ctx context.Context) error {
 		return isPaid
 	})
 	if len(b.calls) > 0 {
-		b.failures = append(b.failures, r.Contract.Send(ctx, r.Key, "multicall", b.calls))
+		b.failures = append(b.failures, r.send(ctx, "multicall", b.calls))
 	}
 	return errors.Join(append(b.failures, err)...)
 }
