@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// staleAfter is how long the guardian may go without news from either side before it warns. It is ten of Ethereum's slots.
+	// staleAfter is how long a watcher may wait for either side before it warns. It is ten of Ethereum's slots.
 	staleAfter = 2 * time.Minute
 	// reserveGas is enough for about ten vetoes.
 	reserveGas = 1_000_000
@@ -26,13 +26,19 @@ type guardian struct {
 	key   *ecdsa.PrivateKey
 	sawAt time.Time   // when it was last up to date on the port
 	goal  client.Slot // its observer's slot then
+
+	memory memory
+	seen   uint64    // the number of the latest proposal that it has seen
+	seenAt time.Time // when it first saw that
 }
 
 // Guard vetoes each proposed statement that is not the one which it has computed. It needs nothing of Harborline for that: a
 // statement that it still cannot compute after half of the delay is vetoed too, which only costs time.
 func (p *Port) Guard(ctx context.Context, key *ecdsa.PrivateKey) error {
 	g := &guardian{Port: p, key: key, sawAt: time.Now()}
+	g.memory.load(p)
 	return Together(ctx, p.every(p.Pause, "the guardian's work", g.step),
+		p.every(p.Pause, "keeping the guardian's newest statement", g.memory.keep),
 		p.every(pausesPerCheck*p.Pause, "the guardian's check of its node and key", g.checkEthereum),
 		p.every(pausesPerCheck*p.Pause, "the guardian's check of its observer", g.checkSight))
 }
@@ -57,18 +63,24 @@ func (g *guardian) step(ctx context.Context) error {
 func (g *guardian) objection(view *ethereum.View, state *ethereum.State) error {
 	if state.Proposed == nil {
 		return nil
+	} else if g.seen != state.Proposed.Number {
+		g.seen, g.seenAt = state.Proposed.Number, time.Now()
 	}
 	var own mark
 	h, behind := g.known()
 	if behind == nil {
 		own = h.marks[state.Proposed.Number]
 	}
+	now, patience := max(view.Block.Time, uint64(time.Now().Unix())), state.Delay/2
+	if time.Since(g.seenAt) < staleAfter { // it or its node may just have come back, and its reading needs both
+		patience = state.Delay * 3 / 4
+	}
 	switch {
-	case own.Statement == *state.Proposed:
+	case own.Statement == *state.Proposed || (own.Statement.Number == 0 && g.memory.has(*state.Proposed)):
 		return nil
 	case own.Statement.Number != 0:
 		return errors.New("it is not what the port's history gives")
-	case max(view.Block.Time, uint64(time.Now().Unix())) >= state.ProposedAt+state.Delay/2:
+	case now >= state.ProposedAt+patience:
 		return errors.Join(errors.New("it could not be checked in time"), behind)
 	}
 	return nil
@@ -88,6 +100,9 @@ func (g *guardian) checkEthereum(ctx context.Context) error {
 func (g *guardian) checkSight(ctx context.Context) error {
 	if h, err := g.known(); err == nil {
 		if at, err := h.observer.Position(ctx); err == nil && at.Current && h.until >= min(g.goal, at.Slot) {
+			if g.goal != 0 { // it has reached a slot that was the present
+				g.memory.outdated.Store(true)
+			}
 			g.sawAt, g.goal = time.Now(), at.Slot
 		}
 	}
