@@ -25,6 +25,7 @@ const (
 	CallWitness  = "witness"     // Testimony
 	CallSign     = "sign"        // Signature
 	QueryPort    = "port"        // Status
+	QueryReview  = "exit_review" // Review
 )
 
 // Names of the events, beside the bank's.
@@ -80,13 +81,14 @@ var (
 func New() *app.Application {
 	a := bank.New(Name, 1, bank.Extension{Genesis: load, AllowAssets: allowAssets})
 	a.GuardInheritance(checkUnused)
-	a.AfterOwnerRemoved(resetExit)
+	a.AfterKeysChanged(followKeys)
 	app.Call(a, CallWithdraw, "Burns an asset, for its token to be paid on Ethereum.", withdraw)
 	app.Call(a, CallSetExit, "Names the address that gets the signer's holdings if the port is closed.", setExit)
-	app.Call(a, CallReview, "Keeps a wallet that no longer owns its account from being that account's exit.", review)
+	app.Call(a, CallReview, "Removes an exit that a former key of the account may have left.", review)
 	app.Call(a, CallWitness, "A warden reports the contract's next entries.", witness)
 	app.Call(a, CallSign, "A warden publishes its signature of a statement.", sign)
 	app.Query(a, QueryPort, "Returns the port's contract, wardens and assets, and how far it has come.", status)
+	app.Query(a, QueryReview, "Tells a warden whether an account's exit needs a review.", needsReview)
 	app.Emits[Withdrawal](a, EventWithdraw, "An asset was burnt, to be paid on Ethereum.")
 	app.Emits[bank.Holder](a, EventFlow, "This account pays what the call sends to other chains.")
 	app.Emits[Exit](a, EventExit, "An account has a new exit. Without an address, it is the governor's.")

@@ -6,7 +6,7 @@
 
 **Cause.** A change of keys had no event. Wardens inferred it once a statement, by reading the keys of each present holder, and then made a call that needed room. Those reads also held up deposits.
 
-**Fix.** From version 7 of the rules the change itself resets the exit, through `AfterOwnerRemoved`, and needs no room. For inherited keys and older slots, wardens review just the wallets whose keys the history or the genesis shows to have changed, at once and in a task of their own. That call may now use the state's reserve.
+**Fix.** From version 7 of the rules the change itself resets the exit, through `AfterKeysChanged`, and needs no room. For inherited keys and older slots, wardens review just the wallets whose keys the history or the genesis shows to have changed, at once and in a task of their own. That call may now use the state's reserve.
 
 **Options that lost.** Having the books read changes of keys from outcomes needs no new rules, but wardens of two releases would then sign different statements.
 

@@ -180,11 +180,10 @@ func (b *Books) payee(p place) port.Address {
 	return port.Address{}
 }
 
-// GoesToWallet reports whether an account's holdings would go to its first key, for want of any word on its exit.
-func (b *Books) GoesToWallet(account app.Account) bool {
-	_, isWallet := port.WalletOf(account)
+// HasExit reports whether the port has given any word on an account's exit.
+func (b *Books) HasExit(account app.Account) bool {
 	_, has := b.exits[account]
-	return isWallet && !has
+	return has
 }
 
 // Sheet returns the statement that is due, with its leaves.

@@ -39,7 +39,8 @@ type mark struct {
 // reading is one pass over a port's history. A recovery starts a new one.
 type reading struct {
 	observer *client.Observer
-	doubted  doubts
+	// wallets have no exit but their first key, and exits have another. The keys of both have changed since.
+	wallets, exits doubts
 }
 
 // follower makes a reading.

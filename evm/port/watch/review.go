@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"sync"
 
 	"harborline.example/harborline/app"
@@ -16,7 +15,7 @@ import (
 // queriesPerRead is within a read's limit.
 const queriesPerRead = 16
 
-// doubts are the wallets that may have lost their accounts without the books' knowledge: by inheritance, or under version 6 of the rules.
+// doubts are the accounts whose exits may have outlasted a change of keys: by inheritance, or under version 6 of the rules.
 // Whether such an account has money does not matter, since it may get some just before a statement.
 type doubts struct {
 	sync.Mutex
@@ -54,9 +53,14 @@ func (d *doubts) take() (some []app.Account) {
 }
 
 func (f *follower) doubt(accounts ...app.Account) {
+	if len(f.Records) == 0 { // only wardens settle doubts
+		return
+	}
 	for _, account := range accounts {
-		if len(f.Records) > 0 && f.books.GoesToWallet(account) { // only wardens settle doubts
-			f.next.doubted.add(account)
+		if _, isWallet := port.WalletOf(account); f.books.HasExit(account) {
+			f.next.exits.add(account)
+		} else if isWallet {
+			f.next.wallets.add(account)
 		}
 	}
 }
@@ -71,37 +75,50 @@ func (f *follower) noteKeys(o *client.ChainOutcome) {
 		if event.Name == authority.EventInherited && json.Unmarshal(event.Data, &heirs) == nil {
 			f.doubt(heirs...)
 		} else if event.Name == port.EventExit && json.Unmarshal(event.Data, &exit) == nil {
-			f.next.doubted.remove(exit.Account)
+			f.next.wallets.remove(exit.Account)
+			f.next.exits.remove(exit.Account)
 		}
 	}
 }
 
-// review tells the port of wallets that have lost their accounts.
+// review settles the doubts. Those on named exits are kept until the chain's rules can act on them.
 func (w *Warden) review(ctx context.Context) error {
 	h, err := w.known()
-	for err == nil {
-		some := h.doubted.take()
-		if len(some) == 0 {
-			return nil
-		} else if err = w.reviewSome(ctx, h.observer, some); err != nil {
-			h.doubted.add(some...)
-		}
+	if err != nil {
+		return err
+	} else if err := w.settle(ctx, h.observer, &h.wallets); err != nil {
+		return err
+	} else if now, err := w.askReviews(ctx, h.observer, app.Account{}); err != nil || now[0].WalletsOnly {
+		return err
 	}
-	return err
+	return w.settle(ctx, h.observer, &h.exits)
 }
 
-func (w *Warden) reviewSome(ctx context.Context, observer *client.Observer, accounts []app.Account) error {
-	var queries []client.Query
-	for _, account := range accounts {
-		queries = append(queries, client.Query{Chain: w.Chain, Name: app.KeysQuery, Args: app.KeyHolder{Account: account}})
-	}
-	read, err := observer.Read(ctx, client.ReadOptions{}, queries...)
-	for i := 0; err == nil && i < len(accounts); i++ {
-		var grants []app.Grant
-		err = read.Readings[i].Decode(&grants)
-		if err == nil && !slices.ContainsFunc(grants, func(g app.Grant) bool { return g.Key == accounts[i] && g.Role == app.OwnerKey }) {
-			err = w.submit(ctx, port.CallReview, bank.Holder{Account: accounts[i]})
+func (w *Warden) settle(ctx context.Context, observer *client.Observer, d *doubts) error {
+	for some := d.take(); len(some) > 0; some = d.take() {
+		reviews, err := w.askReviews(ctx, observer, some...)
+		for i := 0; err == nil && i < len(some); i++ {
+			if reviews[i].Due {
+				err = w.submit(ctx, port.CallReview, bank.Holder{Account: some[i]})
+			}
+		}
+		if err != nil {
+			d.add(some...)
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+func (w *Warden) askReviews(ctx context.Context, observer *client.Observer, accounts ...app.Account) ([]port.Review, error) {
+	var queries []client.Query
+	for _, account := range accounts {
+		queries = append(queries, client.Query{Chain: w.Chain, Name: port.QueryReview, Args: bank.Holder{Account: account}})
+	}
+	read, err := observer.Read(ctx, client.ReadOptions{}, queries...)
+	reviews := make([]port.Review, len(accounts))
+	for i := 0; err == nil && i < len(accounts); i++ {
+		err = read.Readings[i].Decode(&reviews[i])
+	}
+	return reviews, err
 }

@@ -32,7 +32,7 @@ type Warden struct {
 
 // Run ends with ctx, or once the port's history has lost what was signed.
 func (w *Warden) Run(ctx context.Context) error {
-	return Together(ctx, w.every(w.Pause, "the warden's work", w.step), w.every(w.Pause, "reviewing the wallets' exits", w.review))
+	return Together(ctx, w.every(w.Pause, "the warden's work", w.step), w.every(w.Pause, "reviewing the accounts' exits", w.review))
 }
 
 func (w *Warden) step(ctx context.Context) error {

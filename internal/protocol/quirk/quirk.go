@@ -77,7 +77,7 @@ type Set struct {
 	EndlessMatch     bool // an order whose trial run finds a page gone reads it until its fuel is spent
 
 	// Of the port.
-	UnheardOwners  bool // no function runs after an owner's removal, so an account keeps its exit
+	UnheardOwners  bool // no function runs after a change of keys, so an exit stays, and a session may name one
 	InstantRaises  bool // a higher cap counts at once, and so does that of a new token
 	ForeignPauses  bool // a pause or a closing holds other chains' assets too
 	NoRoomForExits bool // a full state refuses the review of an exit
