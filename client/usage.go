@@ -53,7 +53,11 @@ func (c *Client) sponsored(e *wire.Entry, id ChainID, slot Slot, signed map[wire
 	} else if !pass.Needed(chain, &e.Leg) {
 		return true
 	}
-	s := wire.SignedDigest{Key: p.Sponsor, Digest: p.Digest(c.network, id, e.Leg.Signer), Signature: p.Signature}
-	signed[s] = signed[s] || s.Key.Verify(s.Digest, s.Signature)
-	return signed[s]
+	holds := func(network Hash) bool {
+		s := wire.SignedDigest{Key: p.Sponsor, Digest: p.DigestFor(network, id, e.Leg.Signer), Signature: p.Signature}
+		signed[s] = signed[s] || s.Key.Verify(s.Digest, s.Signature)
+		return signed[s]
+	}
+	// The two ids differ only in a drill, whose log begins with the real one.
+	return (e.Header.Network == c.network.ID && holds(c.network.ID)) || holds(c.network.SigningID())
 }

@@ -17,7 +17,12 @@ type Pass struct {
 
 // Digest is what the sponsor signs. The chain and the signer are those of the leg that has the pass.
 func (p *Pass) Digest(n *Network, chain ChainID, signer sig.PublicKey) sig.Hash {
-	return sig.Digest("harborline/pass/1", new(n.SigningID()), &signer, codec.Func(func(c *codec.Coder) {
+	return p.DigestFor(n.SigningID(), chain, signer)
+}
+
+// DigestFor is Digest for the network with a SigningID.
+func (p *Pass) DigestFor(network sig.Hash, chain ChainID, signer sig.PublicKey) sig.Hash {
+	return sig.Digest("harborline/pass/1", &network, &signer, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &chain)
 		p.codeTerms(c)
 	}))
