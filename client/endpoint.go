@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,8 @@ func (e *endpoint) dial(ctx context.Context, network, address string) (net.Conn,
 	if dial == nil {
 		dial = e.route.DialContext
 	}
+	// The time to look its name up says nothing of its distance.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{DNSDone: func(httptrace.DNSDoneInfo) { began = time.Now() }})
 	conn, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -35,8 +36,12 @@ func awaitGreeting(l *link, missed int, hangUp func()) *greeting {
 	return g
 }
 
-// dial makes the stream's connection, whose progress it notes.
+// dial makes the stream's connection, whose progress it notes. A slow name server is not a silent gateway, and has limits of its own.
 func (g *greeting) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { g.timer.Reset(time.Until(g.latest)) },
+		DNSDone:  func(httptrace.DNSDoneInfo) { g.noteProgress() },
+	})
 	conn, err := g.link.dial(ctx, network, address)
 	if err != nil {
 		return nil, err

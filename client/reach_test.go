@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -56,11 +58,13 @@ func (c pathConn) Read(b []byte) (int, error) {
 	}
 }
 
-// connect gives the options of the command line.
-func (p *path) connect(t *testing.T, g *fakeGateway) *client.Client {
+func (p *path) connect(t *testing.T, g *fakeGateway) *client.Client { return connectBy(t, p.dial, g) }
+
+// connectBy gives the options of the command line.
+func connectBy(t *testing.T, dial frame.Dialer, g *fakeGateway) *client.Client {
 	g.onlyAnswers, g.unasked = true, make(chan *frame.Reply)
 	options := client.Options{Gateways: []int{0}, URLs: map[int]string{0: g.server.url}, RetryFor: time.Second, Timeout: 30 * time.Second}
-	c, err := client.New(network, options.Dialling(p.dial))
+	c, err := client.New(network, options.Dialling(dial))
 	require.NoError(t, err)
 	t.Cleanup(client.ForgetOpenCalls)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
@@ -80,6 +84,28 @@ func TestAHandshakeThatMakesProgressGoesOn(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		p.epoch.Add(1)
 		require.NoError(t, readWithin(t, c, 30*time.Second, "balance", 1))
+	})
+}
+
+// The first of two name servers is down, so each lookup takes 5 s.
+func TestASlowLookupOfItsNameIsNotAGatewaysSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			trace := cmp.Or(httptrace.ContextClientTrace(ctx), new(httptrace.ClientTrace))
+			if trace.DNSStart != nil {
+				trace.DNSStart(httptrace.DNSStartInfo{})
+			}
+			select {
+			case <-time.After(5 * time.Second):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+			if trace.DNSDone != nil {
+				trace.DNSDone(httptrace.DNSDoneInfo{})
+			}
+			return dialPipe(ctx, network, address)
+		}
+		mustCommit(t, connectBy(t, dial, newFakes(t, commits)[0]), build(t, "chain-1"))
 	})
 }
 

@@ -23,9 +23,13 @@ func (direct) DialContext(ctx context.Context, network, address string) (net.Con
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := net.DefaultResolver.LookupHost(ctx, host)
+	found, err := net.DefaultResolver.LookupIPAddr(ctx, host) // unlike LookupHost, this tells a context's httptrace
 	if err != nil {
 		return nil, err
+	}
+	addresses := make([]string, len(found))
+	for i := range found {
+		addresses[i] = found[i].String()
 	}
 	return race(ctx, addresses, func(ctx context.Context, ip string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ip, port))
