@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/process/api/frame"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func callsSaved(at client.Place) behaviour {
@@ -97,6 +99,20 @@ func TestACallWithoutAPositionSaysSoIfItIsGivenUp(t *testing.T) {
 		q.gateway.set(q.saves)
 		mustCommit(t, q.client, later)
 	})
+}
+
+func TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterALaterOne(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		earlier := q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
+		q.gateway.set(q.saves)
+		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		if q.places(earlier) {
+			broken = errors.New("a gateway that had kept it has run it after its signer's next call")
+		}
+	})
+	knownbug.Shows(t, broken)
 }
 
 func TestDeclinedCallsThatWereSignedEarlyHoldUpNoOther(t *testing.T) {
