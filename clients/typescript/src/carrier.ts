@@ -6,7 +6,13 @@ import type { Client } from "@connectrpc/connect";
 import type { Place, ProvisionalLeg } from "./answers.js";
 import { Greeting } from "./clock.js";
 import { messageOf, neverConnected, Unsent } from "./errors.js";
-import { type GatewayService, type Progress, type ReadRequest, Stage } from "./gen/harborline/v1/gateway_pb.js";
+import {
+  type GatewayService,
+  type Progress,
+  type ReadRequest,
+  Stage,
+  type WatchResponse,
+} from "./gen/harborline/v1/gateway_pb.js";
 import { jumpMs, noteSent } from "./jump.js";
 import type { Network } from "./network.js";
 import type { ReplyWait } from "./patience.js";
@@ -78,6 +84,8 @@ export interface Arrival {
   finalHeader: Uint8Array;
   /** The next one has come already. */
   hasNext?: boolean;
+  /** The next is to be asked for with a new watch. */
+  isLast?: boolean;
 }
 
 export interface Carrier {
@@ -172,7 +180,17 @@ export class Calls implements Carrier {
       events: filter.events,
       canonicalOnly: true,
     };
-    for await (const reply of this.rpc.watch(request, { signal: wait.signal })) {
+    const replies = this.rpc.watch(request, { signal: wait.signal })[Symbol.asyncIterator]();
+    // A transport may not heed the signal. Node 20's fetch stops doing so after a garbage collection.
+    let giveUp = (): void => undefined;
+    wait.signal.addEventListener("abort", () => giveUp());
+    while (!wait.signal.aborted) {
+      const next = await new Promise<IteratorResult<WatchResponse>>((resolve, reject) => {
+        giveUp = () => reject(new Error("it gave no span in time"));
+        replies.next().then(resolve, reject);
+      });
+      if (next.done) return;
+      const reply = next.value;
       wait.arriving = false;
       if (reply.finalHeader.length > 0) yield { ...reply, until: Number(reply.untilSlot) };
     }

@@ -7,6 +7,8 @@ export class ReplyWait {
   readonly hangUp = () => this.#control.abort();
   /** Bytes have come since the last whole message, and since the last look. */
   arriving = false;
+  /** It has hung up because its time was over. */
+  ranOut = false;
   /** It ended a message that was arriving. */
   cutShort = false;
   #began = 0;
@@ -36,7 +38,7 @@ export class ReplyWait {
     if (this.arriving && performance.now() - this.#began < this.longestMs) {
       this.#timer = setTimeout(() => this.#look(), this.limitMs);
     } else {
-      this.cutShort = this.arriving;
+      [this.ranOut, this.cutShort] = [true, this.arriving];
       this.hangUp();
     }
     this.arriving = false;

@@ -23,7 +23,7 @@ const catchUpPatienceMs = 10_000;
 /** How long a follower tries for a stream that is refused, while the gateway takes calls. */
 const upgradePatienceMs = 10_000;
 
-/** Ends a watch whose filter no longer suits the follower's pace. */
+/** Ends a watch whose filter no longer suits the follower's pace, or that was for one span. */
 const otherWatch = Symbol();
 
 /** How many slots may come in one slot_micros. */
@@ -179,7 +179,7 @@ export class Follower {
         this.#stalls = 0;
         if (span) yield span;
         if (wait.signal.aborted) break;
-        if (this.matching.turns()) return otherWatch;
+        if (this.matching.turns() || arrival.isLast) return otherWatch;
         if (joiner.next.slot > race.goal) [race.goal, race.spentMs] = [caller.newestSlot, 0];
         else if (race.spentMs > catchUpPatienceMs && caller.gatewaysFor({ chain: 0 }).length > 1) {
           return new Error("its spans do not catch up");

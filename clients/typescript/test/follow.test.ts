@@ -7,12 +7,15 @@ import { createRouterTransport } from "@connectrpc/connect";
 import { encodeEnvelope } from "@connectrpc/connect/protocol";
 
 import { Caller } from "../src/caller.js";
+import { decode } from "../src/codec.js";
 import { GatewayService, WatchResponseSchema } from "../src/gen/harborline/v1/gateway_pb.js";
 import { RegistryResponseSchema, RegistryService } from "../src/gen/harborline/v1/registry_pb.js";
 import { Client, Key, Network } from "../src/index.js";
 import { noUpgrade } from "../src/platform/platform.js";
+import * as frames from "../src/stream/frames.js";
 import { defaultTransport } from "../src/transport.js";
 import * as wire from "../src/wire.js";
+import { replyWith } from "./bridge.js";
 import * as fake from "./fake.js";
 import { refusing, rejectsWith } from "./support.js";
 import { simulateTime, sleep } from "./time.js";
@@ -50,6 +53,16 @@ function following({ cutOff = 0, away = 0, mute = 0, deafFrom = Infinity, drip =
     },
   };
 }
+
+test("a signal ends a watch, though the program's transport does not heed it", async (t) => {
+  const [within, control] = [simulateTime(t), new AbortController()];
+  const heedless = createRouterTransport((router) => router.service(RegistryService, following()));
+  heedless.stream = () => new Promise(() => undefined);
+  const client = new Client(Network.parse(fake.genesis), { gateways: ["frozen"], transport: () => heedless });
+  setTimeout(() => control.abort(), 100);
+  const spans = client.watch("chain-1", { from: 1, signal: control.signal });
+  await assert.rejects(within(spans.next(), 1000), { name: "AbortError" });
+});
 
 /** Returns the first slot that a follower is given, once it has reached the last. */
 async function follow(client: Client, from: number, last: number, pauseMs = 0): Promise<number> {
@@ -190,6 +203,32 @@ const envelopeOf = (slot: number) =>
 test("a follower crosses a link that takes 40 s for a span", async (t) => {
   const within = simulateTime(t);
   await within(follow(overFetch(t, "Watch", () => over40Seconds(envelopeOf(990))).client, 990, 990), 90_000);
+});
+
+test("a follower in a browser crosses it too, though its stream shows nothing of a span until that is whole", async (t) => {
+  const within = simulateTime(t);
+  const connect: typeof platform.connect = (_url, _protocols, events) => {
+    let [freeAt, isClosed] = [0, false];
+    const carry = (ms: number, reply: () => Uint8Array) => {
+      freeAt = Math.max(freeAt, Date.now()) + ms;
+      if (!t.signal.aborted) setTimeout(() => isClosed || events.received(reply()), freeAt - Date.now());
+    };
+    const send = (message: Uint8Array) => {
+      const { ping, watching } = decode(frames.request, message);
+      carry(1, () => replyWith({ pong: ping }));
+      for (const { tag } of watching?.watches ?? []) {
+        const { finalHeader, signedSpan } = spanAt(990, fake.finalHeader(1000));
+        const spans = [{ tag, until: 990, nextPage: 0, signedSpan, data: new Uint8Array() }];
+        carry(55_000, () => replyWith({ finalHeader, spans }));
+      }
+    };
+    setTimeout(() => events.opened(), 1);
+    return { send, backlog: () => 0, close: () => (isClosed = true) };
+  };
+  t.mock.method(platform, "connect", connect);
+  overFetch(t, "Watch", () => over40Seconds(envelopeOf(990)));
+  const client = new Client(Network.parse(fake.genesis), { gateways: ["http://slow.test"] });
+  assert.equal(await within(follow(client, 990, 990), 90_000), 990);
 });
 
 test("a call crosses a link that takes 40 s for its reply", async (t) => {

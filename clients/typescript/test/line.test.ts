@@ -520,7 +520,10 @@ test("a submission is not sent behind one that its stream has never had", async 
   const s = sender(t, gateway);
   const ignore = () => undefined;
   const events = { changed: ignore, heard: ignore, silent: ignore };
-  const stream = new Stream("http://gateway-0.test", undefined, events, { read: () => assert.fail() });
+  const stream = new Stream("http://gateway-0.test", undefined, events, {
+    read: () => assert.fail(),
+    watch: () => assert.fail(),
+  });
   const send = (...ahead: number[]) => {
     const life: Life = { signal: new AbortController().signal, onEnd: ignore, tagsAhead: () => ahead };
     return { life, end: stream.follow(fake.submissionOn(2), false, life)() };

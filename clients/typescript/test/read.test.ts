@@ -201,7 +201,10 @@ test("a read that a browser's socket has cut short is repeated as a call", async
   slowSockets(t, 40_000, false);
   const answer = { readings: [], finalHeader: new Uint8Array() };
   const events = { heard: () => undefined, silent: () => undefined, changed: () => undefined };
-  const stream = new Stream(url, undefined, events, { read: () => Promise.resolve(answer) });
+  const stream = new Stream(url, undefined, events, {
+    read: () => Promise.resolve(answer),
+    watch: () => assert.fail(),
+  });
   const read = { mode: frames.modes.final, slot: 0, questions: [] };
   const life = { signal: new AbortController().signal, onEnd: () => undefined };
   await assert.rejects(within(stream.read(read, life), 12_000), /it is silent/);

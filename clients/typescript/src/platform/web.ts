@@ -4,7 +4,8 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 
-import { noUpgrade, pkcs8, type Platform } from "./platform.js";
+import { PageSocket } from "./page-socket.js";
+import { pkcs8, type Platform } from "./platform.js";
 
 export const platform: Platform = {
   sha256: (data) => bytesToHex(sha256(data)),
@@ -41,20 +42,5 @@ export const platform: Platform = {
 
   fetch: (url, init) => fetch(url, { ...init, redirect: "manual" }),
 
-  connect(url, protocols, events) {
-    const socket = new WebSocket(url, protocols);
-    let why = `the gateway is down, or ${noUpgrade}`; // a browser does not tell a page which
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      why = "the stream broke";
-      events.opened();
-    };
-    socket.onmessage = ({ data }) => events.received(new Uint8Array(data instanceof ArrayBuffer ? data : []));
-    socket.onclose = () => events.closed(why);
-    return {
-      send: (message) => socket.send(message),
-      backlog: () => socket.bufferedAmount,
-      close: () => socket.close(),
-    };
-  },
+  connect: (url, protocols, events) => new PageSocket(url, protocols, events),
 };

@@ -24,12 +24,15 @@ export class Stream implements Carrier {
   #lastTag = 0;
   /** Reads whose answers may have been too long for a socket that shows no progress. A call shows it. */
   readonly #cutShort = new WeakSet<Read>();
+  /** The chains whose last watch was given up in a browser, where a long span may have been arriving unseen. */
+  readonly #unseen = new Set<number>();
+  #isCalling = false;
 
   constructor(
     private readonly url: string,
     private readonly apiKey: string | undefined,
     private readonly events: Omit<ConnectionEvents, "closed">,
-    private readonly calls: Pick<Carrier, "read">,
+    private readonly calls: Pick<Carrier, "read" | "watch">,
   ) {}
 
   follow(submission: Outgoing, provisional: boolean, life: Life): () => Promise<Report> {
@@ -82,7 +85,9 @@ export class Stream implements Carrier {
     return this.#connection?.roundTripMs ?? 0;
   }
 
-  async *watch({ chain, from, filter }: Watch, wait: ReplyWait): AsyncGenerator<Arrival, never> {
+  async *watch({ chain, from, filter }: Watch, wait: ReplyWait): AsyncGenerator<Arrival, void> {
+    if (!this.#isCalling && this.#unseen.delete(chain))
+      return yield* this.#oneSpanByCall({ chain, from, filter }, wait);
     const connection = this.#current();
     if (!(connection instanceof Connection)) throw this.#errorOf({ kind: "lost", refusal: connection, sent: false });
     const credit = connection.received === undefined ? blindWatchWindow : watchWindow;
@@ -114,7 +119,22 @@ export class Stream implements Carrier {
       }
     } finally {
       connection.cancel(tag);
+      if (wait.ranOut && connection.received === undefined) this.#unseen.add(chain);
       if (wait.cutShort) connection.break("a span took too long"); // nothing else frees the line of it
+    }
+  }
+
+  /** A page sees the bytes of a call as they come. It has few connections for calls, so watches take one, and soon give it back. */
+  async *#oneSpanByCall(watch: Watch, wait: ReplyWait): AsyncGenerator<Arrival, void> {
+    this.#isCalling = true;
+    try {
+      for await (const arrival of this.calls.watch(watch, wait)) {
+        yield { ...arrival, isLast: true };
+        return;
+      }
+    } finally {
+      this.#isCalling = false;
+      if (wait.cutShort) this.#unseen.add(watch.chain);
     }
   }
 
