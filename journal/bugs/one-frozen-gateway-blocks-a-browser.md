@@ -13,4 +13,6 @@
 
 **Cost.** Handshakes that meet take one more request, and the first starts again, once.
 
+**A test that was wrong.** The proxy of the network tests threw if a page closed its socket before the far one had opened, which now happened in 2 of 25 runs. It handles that error.
+
 **Test.** "a frozen gateway's handshake does not hold up another's behind the same proxy", with a stand-in for the browser's queue.

@@ -34,6 +34,7 @@ export function testStream({ client: { network }, url, alice, genesis }: LocalNe
 
   const passUpgrade = (near: WebSocket) => {
     const far = new WebSocket(`${url}/stream`, protocol).on("message", (data) => near.send(data));
+    far.on("error", () => near.close()); // as when a page gives its handshake up first
     near.pause();
     far.on("open", () => near.resume());
     near.on("message", (data) => far.send(data)).on("close", () => far.close());
