@@ -8,5 +8,6 @@
 
 **Fix.** The place that already holds all commands' flags to the same rules now reads each line of a list, and trims the items. Refusing a line break lost, since the user's meaning is plain.
 Flags of pairs, such as `--spend-asset`, already refuse one.
+The first form of the fix took a value of only blanks for an empty list, with which `--sponsors` opens a chain to all. A test of the fix found that, and such a value is refused again.
 
 **Test.** `TestNoSlipOrFaultOfTheUsersMachineHidesOrChangesAPayment/lists_of_several_lines`.

@@ -14,3 +14,6 @@ The nodes are now asked side by side, a sure answer is not asked for again, and 
 
 **Cost.** `Debts` has one more field at its end, which 0.6.0 passes over and never sends. With `--gone`, the search reads each slot of the packs in doubt.
 A recovery is also offered while a node is still rebuilding, where waiting would do. It loses no slot.
+
+A test of that fix found a gap: if the gone nodes alone were more than a pack bears, the search still wanted a running node that lacks its stripe, and so called nothing lost. It now doubts every slot then.
+The test is `TestAPackIsLostWhenMoreNodesAreGoneThanItBearsThoughTheOthersLackNothing`.

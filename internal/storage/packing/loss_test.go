@@ -18,6 +18,7 @@ import (
 
 // witnesses implements audit.Witnesses.
 type witnesses struct {
+	silence time.Duration // that a read has to wait out, since it cannot do without a node that is gone
 	*rig
 	asking sync.Mutex
 }
@@ -56,7 +57,7 @@ func (w *witnesses) Kept(_ context.Context, id wire.NodeID, sections []wire.Sect
 	defer w.asking.Unlock()
 	began := w.Elapsed()
 	answers := w.ask(w.Node(id), &wire.AskShards{Sections: sections}).(*wire.Shards).Answers
-	require.Less(w.t, w.Elapsed()-began, 5*time.Second, "no read waits long for a node that is gone")
+	require.Less(w.t, w.Elapsed()-began, 5*time.Second+w.silence, "no read waits long for a node that is gone")
 	return answers
 }
 
@@ -222,4 +223,20 @@ func TestAPackIsWeighedAgainstTheNodesThatAreGone(t *testing.T) {
 			require.Zero(t, found.Count, "a silent node counts as having its stripe")
 		})
 	}
+}
+
+func TestAPackIsLostWhenMoreNodesAreGoneThanItBearsThoughTheOthersLackNothing(t *testing.T) {
+	r := newRig(t, 5, func(n *sim.Node) { n.Archiving.KeepBytes = 0 })
+	r.release(1, 100_000)
+	r.Run(10 * time.Second) // until no draft is left to answer from
+	var gone []wire.NodeID
+	for _, n := range r.nodes[:3] {
+		n.Kill()
+		gone = append(gone, n.ID)
+	}
+	r.restart(r.nodes[3:]...)
+	r.Run(30 * time.Second)
+	found, err := audit.FindLoss(t.Context(), &witnesses{rig: r, silence: 10 * time.Second}, r.Network, r.head, gone)
+	require.NoError(t, err)
+	require.True(t, found.Covers(&wire.Loss{Spans: []wire.LostSpan{{First: r.batches[0].slot, Last: r.batches[0].slot}}}))
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -31,8 +32,10 @@ func (s *search) doubted(group uint8, told unstriped) spans.Set[wire.Slot] {
 	}
 	if gone == 0 {
 		return nil
+	} else if gone > pack.Margin(c) { // so every pack has
+		return spans.Set[wire.Slot]{{Until: math.MaxInt64}}
 	}
-	return spans.InAtLeast(max(pack.Margin(c)+1-gone, 1), lacked...)
+	return spans.InAtLeast(pack.Margin(c)+1-gone, lacked...)
 }
 
 // addDoubted adds to lacking the nodes that have no shard of the doubted packs' batches, in some slots. It returns how far it has come.

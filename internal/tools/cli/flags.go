@@ -31,7 +31,7 @@ func readAsTyped(flags *pflag.FlagSet) {
 		if kind := flag.Value.Type(); strings.HasPrefix(strings.TrimPrefix(kind, "u"), "int") {
 			flag.Value = decimal{flag.Value}
 		} else if slice, ok := flag.Value.(sliceValue); ok && kind == "stringSlice" {
-			flag.Value = commaList{slice}
+			flag.Value, flag.DefValue = commaList{slice}, strings.TrimSuffix(flag.DefValue, "[]") // so the help shows no empty default
 		}
 	})
 }
@@ -45,6 +45,9 @@ type sliceValue interface {
 type commaList struct{ sliceValue }
 
 func (l commaList) Set(text string) error {
+	if text != "" && strings.TrimSpace(text) == "" { // for some flags an empty list has a meaning
+		return errors.New("it has only blanks")
+	}
 	for line := range strings.SplitSeq(text, "\n") {
 		if err := l.sliceValue.Set(strings.TrimSpace(line)); err != nil {
 			return err

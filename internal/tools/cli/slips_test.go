@@ -59,6 +59,8 @@ func numberSteps(u *user) {
 
 // A shell gives such a value for --chains "$(cat FILE)".
 func listSteps(u *user) {
+	code, _, said := u.tryWords("chain", "set", "cards", "--sponsors", " \n", "--out", "blank.change") // only "" opens a chain to all
+	require.Equal(u, exitBadInput, code, said)
 	for _, list := range []string{"payments\ncards", "payments\r\ncards\r", "\npayments \n\n cards\n", "payments, cards"} {
 		u.run(0, "account session carol --chains payments,cards --methods transfer --spend 500 --from alice")
 		code, _, said := u.tryWords("account", "remove", "carol", "--chains", list, "--from", "alice")
