@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -45,9 +46,9 @@ func CodeKey(hash common.Hash) string { return "c/" + string(hash[:]) }
 // SlotKey has a word of a contract's storage.
 func SlotKey(a common.Address, slot common.Hash) string { return "s/" + string(a[:]) + string(slot[:]) }
 
-// OwnerOf returns the contract of a SlotKey or a LimbKey.
+// OwnerOf returns the account whose storage, counter or balance a key has.
 func OwnerOf(key string) (_ common.Address, is bool) {
-	if len(key) < len("s/")+common.AddressLength || (key[:2] != "s/" && key[:2] != "k/") {
+	if len(key) < len("s/")+common.AddressLength || !slices.Contains([]string{"s/", "k/", "b/", "p/"}, key[:2]) {
 		return common.Address{}, false
 	}
 	return common.Address([]byte(key[2:][:common.AddressLength])), true

@@ -14,7 +14,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
 
 	"harborline.example/harborline/evm/contracts"
@@ -136,14 +135,6 @@ type blockOverrides struct {
 	PrevRandao              *common.Hash
 	BlobBaseFee             *hexutil.Big
 	Withdrawals             []struct{}
-}
-
-func (c *chain) overriddenAt(at *rpc.BlockNumberOrHash, o overrides) (*machine.Setting, error) {
-	s, err := c.settingAt(at)
-	if err != nil {
-		return nil, err
-	}
-	return s, o.apply(s)
 }
 
 func override[T any](field, with *T) { *field = *cmp.Or(with, field) }

@@ -98,16 +98,12 @@ type traceCallConfig struct {
 }
 
 func (a tracesAPI) TraceCall(ctx context.Context, call callArgs, at *rpc.BlockNumberOrHash, config *traceCallConfig) (json.RawMessage, error) {
-	s, err := a.chain.overriddenAt(at, orZero(config).overrides)
+	s, err := a.chain.settingOfView(ctx, at, &call, orZero(config).overrides, params.MaxTxGas)
 	if err != nil {
 		return nil, err
 	}
-	gas := call.gasUpTo(s, params.MaxTxGas)
-	if orZero(config).BlockOverrides.Time == nil {
-		call.heedOverdue(ctx, s, gas)
-	}
 	return orZero(config).trace(ctx, s, new(tracers.Context), 0, func(o machine.Options) error {
-		_, err := call.run(s, gas, o)
+		_, err := call.run(s, call.gasUpTo(s, params.MaxTxGas), o)
 		return err
 	})
 }

@@ -54,15 +54,11 @@ func (c *callArgs) succeed(ctx context.Context, s *machine.Setting, gas uint64) 
 func (a callsAPI) Call(
 	ctx context.Context, call callArgs, at *rpc.BlockNumberOrHash, state *stateOverrides, block *blockOverrides,
 ) (hexutil.Bytes, error) {
-	s, err := a.chain.overriddenAt(at, overrides{orZero(state), orZero(block)})
+	s, err := a.chain.settingOfView(ctx, at, &call, overrides{orZero(state), orZero(block)}, maxCallGas)
 	if err != nil {
 		return nil, err
 	}
-	gas := call.gasUpTo(s, maxCallGas)
-	if orZero(block).Time == nil {
-		call.heedOverdue(ctx, s, gas)
-	}
-	effect, err := call.succeed(ctx, s, gas)
+	effect, err := call.succeed(ctx, s, call.gasUpTo(s, maxCallGas))
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +73,8 @@ func (a callsAPI) EstimateGas(
 	if err != nil {
 		return 0, err
 	}
-	s.Block, s.Time = s.Block+1, s.Time+1 // blocks share seconds, and the first call in a new one may cost more
-	if err := (overrides{orZero(state), orZero(block)}).apply(s); err != nil {
+	s.Block++ // and a second later: blocks share seconds, and the first call in a new one may cost more
+	if err := call.prepareForecast(ctx, s, s.Time+1, overrides{orZero(state), orZero(block)}); err != nil {
 		return 0, err
 	}
 	enough := call.gasUpTo(s, params.MaxTxGas)
@@ -99,7 +95,10 @@ func (a callsAPI) EstimateGas(
 
 // CreateAccessList runs the call with the list of its last run, until that no longer changes.
 func (a callsAPI) CreateAccessList(ctx context.Context, call callArgs, at *rpc.BlockNumberOrHash, state *stateOverrides) (object, error) {
-	s, err := a.chain.overriddenAt(at, overrides{StateOverrides: orZero(state)})
+	s, err := a.chain.settingAt(at)
+	if err == nil {
+		err = call.prepareForecast(ctx, s, s.Time, overrides{StateOverrides: orZero(state)})
+	}
 	if err != nil {
 		return nil, err
 	}

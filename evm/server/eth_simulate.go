@@ -47,17 +47,39 @@ type simulation struct {
 	last    *block
 	gasLeft uint64
 	views   []object
+	told    []any // by the calls, without the blocks that they are in
 }
 
-func (a callsAPI) SimulateV1(ctx context.Context, args simulationArgs, at *rpc.BlockNumberOrHash) (_ []object, err error) {
-	sim := &simulation{simulationArgs: args, chain: a.chain, last: a.chain.blockAt(at), gasLeft: maxCallGas}
-	if sim.last == nil {
+func (a callsAPI) SimulateV1(ctx context.Context, args simulationArgs, at *rpc.BlockNumberOrHash) ([]object, error) {
+	base := a.chain.blockAt(at)
+	if base == nil {
 		return nil, errNoBlock
 	} else if len(args.BlockStateCalls) == 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "blockStateCalls is empty")
 	}
-	sim.setting, err = a.chain.settingAfter(sim.last)
-	for _, wanted := range args.BlockStateCalls {
+	s, err := a.chain.settingAfter(base)
+	if err != nil {
+		return nil, err
+	}
+	after := func(s machine.Setting) *simulation {
+		return &simulation{simulationArgs: args, chain: a.chain, setting: &s, last: base, gasLeft: maxCallGas}
+	}
+	told := func(first machine.Setting) any {
+		first.Time--
+		sim := after(first)
+		_ = sim.run(ctx) // an error leaves calls untold
+		return sim.told
+	}
+	if end := endInDoubt(*s, s.Time+1, told); end != 0 {
+		return nil, errInDoubt
+	}
+	sim := after(*s)
+	err = sim.run(ctx)
+	return sim.views, err
+}
+
+func (sim *simulation) run(ctx context.Context) (err error) {
+	for _, wanted := range sim.BlockStateCalls {
 		for err == nil && uint64(orZero(wanted.BlockOverrides.Number)) > sim.last.number()+1 {
 			err = sim.addBlock(ctx, simulatedBlock{})
 		}
@@ -65,11 +87,11 @@ func (a callsAPI) SimulateV1(ctx context.Context, args simulationArgs, at *rpc.B
 			err = sim.addBlock(ctx, wanted)
 		}
 	}
-	return sim.views, err
+	return err
 }
 
 func (sim *simulation) addBlock(ctx context.Context, wanted simulatedBlock) error {
-	s := sim.setting
+	s, lastTime := sim.setting, sim.setting.Time
 	if s.Block, s.Time = s.Block+1, s.Time+1; !sim.Validation {
 		s.BaseFee = 0
 	}
@@ -80,7 +102,7 @@ func (sim *simulation) addBlock(ctx context.Context, wanted simulatedBlock) erro
 		return jsonrpc.Errorf(codeCap, "a simulation has at most %d blocks", maxSimulatedBlocks)
 	case s.Block <= sim.last.number():
 		return jsonrpc.Errorf(codeBlockNumber, "block numbers must rise")
-	case s.Time <= sim.last.header.Time:
+	case s.Time <= lastTime:
 		return jsonrpc.Errorf(codeBlockTime, "block timestamps must rise")
 	}
 	c, state, results := *sim.chain, overlayOn(s.State), []object{}
@@ -125,6 +147,7 @@ func (sim *simulation) addCall(ctx context.Context, b *block, call *callArgs) (*
 	effect, err := call.run(s, gas, machine.Options{Until: ctx, Tracer: hooks})
 	if err == nil {
 		sim.gasLeft, effect.Record.Logs = sim.gasLeft-effect.UsedGas, logs.logs
+		sim.told = append(sim.told, effect.Failed(), effect.ReturnData, logs.logs)
 		b.addTx(&minedTx{record: &effect.Record, tx: tx})
 	}
 	return effect, err

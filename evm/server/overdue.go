@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"math"
@@ -11,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"harborline.example/harborline/client"
-	"harborline.example/harborline/evm/machine"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
@@ -19,8 +17,8 @@ import (
 )
 
 // An errand that got its home's yes in time commits with that time, even once later blocks have passed its end. Until it has ended it
-// is overdue. A transaction waits for its holds, so no contract sees the end without the errand's calls. A call here cannot wait for
-// an answer from a block that is closed. So if it reads such a contract, it sees the last second before the end.
+// is overdue. A transaction waits for its holds, so no contract sees the end without the errand's calls. A call here knows of no holds,
+// and so the server looks for doubt before it answers one.
 //
 // The server keeps its notes on errands as credits, under keys that the chain does not use. So each block has its own, and they are
 // stored and taken back with it.
@@ -68,6 +66,10 @@ func awaitedIn(state record.State, id sig.Hash) (a awaited) {
 	return a
 }
 
+func newestEnding(state record.State, second uint64) sig.Hash {
+	return sig.Hash(common.BytesToHash(state(endKey(second))))
+}
+
 func overdueIn(state record.State) (l overdueList) {
 	if stored := state(overdueKey); stored != nil {
 		_ = codec.Decode(stored, &l) // noteErrands has written it
@@ -85,13 +87,12 @@ func (c *chain) noteErrands(state record.State, before uint64, outcomes []client
 		r := credits[len(credits)-1].record
 		r.Writes = append(r.Writes, record.Write{Key: key, Value: value})
 	}
-	newest := func(second uint64) sig.Hash { return sig.Hash(common.BytesToHash(notes.get(endKey(second)))) }
 	for _, o := range outcomes {
 		for _, news := range errand.Read(c.id, o.Events) {
 			a := awaited{earlier: awaitedIn(notes.get, news.ID).earlier}
 			if e := news.Placed; e != nil && notes.get(errandKey(news.ID)) == nil {
 				until := uint64(e.Until.Std().Unix())
-				a = awaited{newest(until), contractsOf(e)}
+				a = awaited{newestEnding(notes.get, until), contractsOf(e)}
 				set(endKey(until), news.ID[:])
 			}
 			set(errandKey(news.ID), codec.Encode(&a))
@@ -99,7 +100,7 @@ func (c *chain) noteErrands(state record.State, before uint64, outcomes []client
 	}
 	all := overdueIn(state)
 	for second := before + 1; second <= min(now, before+uint64(errand.MaxLife/time.Second)); second++ {
-		for id := newest(second); id != (sig.Hash{}); id = awaitedIn(notes.get, id).earlier {
+		for id := newestEnding(notes.get, second); id != (sig.Hash{}); id = awaitedIn(notes.get, id).earlier {
 			all = append(all, overdue{id, second, slot + c.deadline})
 		}
 	}
@@ -121,24 +122,4 @@ func contractsOf(e *errand.Placed) []common.Address {
 		}
 	}
 	return contracts
-}
-
-// heedOverdue takes a call's time back to before the end of each overdue errand whose contracts it reads.
-func (c *callArgs) heedOverdue(ctx context.Context, s *machine.Setting, gas uint64) {
-	ends := map[common.Address]uint64{}
-	for _, o := range slices.Backward(overdueIn(s.State)) { // so that the earliest stays
-		for _, contract := range awaitedIn(s.State, o.id).contracts {
-			ends[contract] = o.until
-		}
-	}
-	for again := len(ends) > 0; again; { // at an earlier time it may read others
-		trial := *s
-		again, trial.State = false, func(key string) []byte {
-			if contract, is := record.OwnerOf(key); is && ends[contract] != 0 && ends[contract] <= s.Time {
-				s.Time, again = ends[contract]-1, true
-			}
-			return s.State(key)
-		}
-		_, _ = c.run(&trial, gas, machine.Options{Until: ctx}) // only its reads count
-	}
 }

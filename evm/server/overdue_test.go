@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -82,7 +83,57 @@ func TestNoCallSeesAnErrandsEndWhileItMayStillCommit(t *testing.T) {
 	l.slot(time.Second)
 	l.slot(time.Second)
 	s.follow(l)
-	for i, want := range [][]int64{{1, 1, 1, 1}, {1, 1, 3, 2}, {1, 1, 4, 2}, {5, 5, 5, 2}, {6, 6, 6, 2}, {7, 7, 7, 7}} {
+	for i, want := range [][]int64{{1, 1, 1, 1}, {1, 1, 3, 1}, {1, 1, 4, 1}, {5, 5, 5, 1}, {6, 6, 6, 1}, {7, 7, 7, 7}} {
 		require.Equal(t, want, secondsAt(quantity(i+1)), "in block %d", i+1)
 	}
+}
+
+func TestEveryMethodAnswersAsTheChainDidOrRefusesWhileAnErrandIsOverdue(t *testing.T) {
+	l, s := newTestLog(t), openTestServer(t, vfs.NewMem())
+	defer s.close()
+	s.id, s.deadline = 1, 10
+	start, token, vault := l.now.Unix(), common.Address{0xa1}, common.Address{0xa2}
+	first, firstID := placing(common.Address{}, token, l.now.Add(3*time.Second))
+	second, secondID := placing(token, token, l.now.Add(5*time.Second))
+	l.slot(time.Second, first, second)
+	l.slot(time.Second)
+	l.slot(time.Second) // block 3 has the first end
+	l.slot(time.Second)
+	l.slot(time.Second, ending(errand.EventDone, firstID)) // and block 5 the second
+	l.slot(time.Second, ending(errand.EventDone, secondID))
+	s.follow(l)
+
+	call, reading := object{"to": vault}, func() *program.Program { return program.New().Push(token).Op(vm.BALANCE) }
+	code := func(p *program.Program) object {
+		return object{vault.Hex(): object{"code": hexutil.Bytes(p.Push(0).Op(vm.MSTORE).Return(0, 32).Bytes())}}
+	}
+	view := func(block quantity, p *program.Program) int64 {
+		return answerTo[common.Hash](s, "eth_call", call, block, code(p)).Big().Int64()
+	}
+	// Each block's number is its second, so this gives the start in any block that the chain has had.
+	require.Equal(t, start, view(4, reading().Op(vm.NUMBER, vm.TIMESTAMP, vm.SUB)))
+	require.Equal(t, start+2, view(4, reading().Op(vm.TIMESTAMP)))
+	require.EqualValues(t, 202, view(4, reading().Push(uint64(start)).Op(vm.TIMESTAMP, vm.SUB).Push(100).Op(vm.MUL, vm.NUMBER, vm.ADD)))
+	require.EqualValues(t, 4, view(4, reading().Op(vm.NUMBER)), "the time does not matter to it")
+	require.Equal(t, start+4, view(4, program.New().Op(vm.TIMESTAMP)), "it reads nothing but the default sender")
+
+	ctx, api := t.Context(), callsAPI{chain: s.chain}
+	_, err := api.Call(ctx, callArgs{To: &vault}, new(rpc.BlockNumberOrHashWithNumber(5)), &stateOverrides{
+		vault: {Code: new(hexutil.Bytes(reading().Op(vm.TIMESTAMP).Push(0).Op(vm.MSTORE).Return(0, 32).Bytes()))},
+	}, nil)
+	require.ErrorIs(t, err, errInDoubt, "block 4 is in doubt too")
+
+	forecasts := func(block rpc.BlockNumber, from int64) []error {
+		// This reads past the end of no data, and so fails, before that time.
+		refund := reading().Push(uint64(from)).Op(vm.TIMESTAMP, vm.LT).Push(0).Push(0).Op(vm.RETURNDATACOPY)
+		at, call, state := new(rpc.BlockNumberOrHashWithNumber(block)), callArgs{To: &vault}, stateOverrides{vault: {Code: new(hexutil.Bytes(refund.Bytes()))}}
+		_, estimated := api.EstimateGas(ctx, call, at, &state, nil)
+		_, listed := api.CreateAccessList(ctx, call, at, &state)
+		_, simulated := api.SimulateV1(ctx, simulationArgs{BlockStateCalls: []simulatedBlock{{overrides{StateOverrides: state}, []callArgs{call}}}}, at)
+		return []error{estimated, listed, simulated}
+	}
+	require.Equal(t, []error{errInDoubt, nil, errInDoubt}, forecasts(2, start+3), "two of them look a second ahead")
+	require.Equal(t, []error{errInDoubt, errInDoubt, errInDoubt}, forecasts(3, start+3))
+	require.Equal(t, []error{nil, nil, nil}, forecasts(3, start), "the end does not matter to it")
+	require.Equal(t, []error{nil, nil, nil}, forecasts(6, start+3))
 }

@@ -4,8 +4,8 @@
 
 **Cause.** The home judges the end as it says yes, and the leg commits with that time. Blocks go on closing meanwhile. A transaction with the same check waits for the leg's holds, but a server's calls know of none.
 
-**Fix.** The server notes each errand from the home's events, and so knows in each block which are past their end and still open. A call that reads the storage of such an errand's party, or of a contract that it lists, runs one second before that end.
-That is what the contract may yet see. It is the same on every server, and never changes for a block. The notes are credits, which release 0.6.0 stores and takes back like any other.
+**Fix.** The server notes each errand from the home's events, and so knows in each block which are past their end and still open. A call whose answer such an errand puts in doubt is answered from the last block before that end. The first form set back only the time, which [was a bug of its own](overdue-errand-breaks-other-views.md).
+It is the same on every server, and never changes for a block. The notes are credits, which release 0.6.0 stores and takes back like any other.
 
 | option | why it lost |
 |---|---|
@@ -15,7 +15,7 @@ That is what the contract may yet see. It is the same on every server, and never
 | have calls wait for the errand's end | a stranger could fill the server's places for calls, and a closed block would still need an answer |
 | limit the rule to transactions | it is a weaker promise, and contracts' views would stay wrong |
 
-**Cost.** Up to three small writes for each errand in the server's store. While any errand is overdue, a call runs once more, or twice if its time goes back. Anybody can list any contract in an errand, so its views can be up to a bundle's deadline behind the header's time.
+**Cost.** Up to three small writes for each errand in the server's store.
 
 **What is left.** A header's time says nothing of errands, and the manual sends those who read headers or logs to `getErrand`. A contract that an errand reaches only through others is not known to the server. Errands that a server had followed before this release have no notes.
 
