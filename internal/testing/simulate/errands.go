@@ -129,7 +129,8 @@ func (r *run) drawOrder(home wire.ChainID, token uint32) order {
 
 // racesForErrand marks the calls that meet at an errand's counter: those of its couriers, and its end.
 func (r *run) racesForErrand(id wire.ID, by wire.Call) bool {
-	return r.carried[id] != nil || by.Method == errand.Lapse
+	s := r.carried[id]
+	return (s != nil && s.Legs[0].Method == errand.Call) || by.Method == errand.Lapse
 }
 
 // errandFate is what a twin has seen of the errand with one token.
@@ -177,9 +178,11 @@ func (t *twin) checkShape(s *wire.Submission, o *wire.Outcome, by wire.Call) {
 	if h := &s.Header; o.Reason.Cause == wire.Committed && json.Unmarshal(s.Legs[h.LegOn(t.chain)].Args, &terms) == nil {
 		t.holds(errandWhole, slices.Equal(h.Chains(), terms.Chains()) && h.Decider == terms.Decider && slices.Equal(h.Amounts, terms.OpenAmounts()),
 			"a bundle with the header %+v has carried the errand %+v", h, terms)
+		signer := s.Legs[h.LegOn(t.chain)].ActsFor()
 		if t.state.Registry().ChainRulesAt(t.chain, t.state.Slot).Since7() {
-			t.holds(errandWhole, by.Signer == errand.PartyAccount(terms.Home, terms.Party), "history has the errand %+v under %s", terms, by.Signer)
+			signer = errand.PartyAccount(terms.Home, terms.Party)
 		}
+		t.holds(errandWhole, by.Signer == signer, "history has the errand %+v under %s", terms, by.Signer)
 	}
 }
 
