@@ -45,6 +45,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 
 ## Storage
 
+- [A grown group keeps its past on its first nodes](a-grown-group-and-its-past.md)
 - [How a storage node knows what it owes](storage-node.md) (its rebuild before signing was replaced by [a backfill](storage-backfill.md))
 - [Storage groups](storage-groups.md)
 - [What makes a sync cheap](fsync.md)
@@ -171,6 +172,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 
 ## Formats and versions
 
+- [Version 7 of the rules](version-7.md)
+- [Decoded values own their bytes](borrowed-bytes.md)
 - [One small codec between nodes, Protobuf at the edge](encoding.md)
 - [Fixtures of the stored formats](fixtures.md)
 - [Versions of the rules, and a bound on reports](rules-versions.md) (old versions have since [left the live code](frozen-rules.md))

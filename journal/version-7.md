@@ -16,3 +16,13 @@ So a new network runs under version 6 for its first slots, and for a day if one 
 The switches took four rounds of a second, and tests that counted the registry's changes raced them. Two tests of faults also paused executors at once, and so met version 6.
 A sequencer now begins a round with each switch of the log, and tells its finding as soon as every seat has answered. While the log has ordered no work, a node need not be fit yet, since nobody needs a way back. The switches then take the first few slots.
 And whatever starts a whole new network, such as `up`, calls it ready only once its gateways have learnt of the last switch.
+
+## What the first fixes cost at peak
+
+`peak.toml`, whole, three runs in turn with b351aa6b, at 200c0f0f. That has values which own their bytes, the sequencers' pieces and the stripes' states. It also has the pacing of packs from 44bf69d6, which is the likely cause of the gain. No change was timed by itself.
+
+| | b351aa6b | 200c0f0f |
+|---|---|---|
+| bundle p99, ms | 195, 114, 138 | 89, 94, 101 |
+| cores of all nodes | 18.3, 17.1, 17.2 | 17.0, 16.9, 17.0 |
+| seconds that the cores waited for the host | 80, 2, 1 | 3, 2, 2 |

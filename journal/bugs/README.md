@@ -2,25 +2,35 @@
 
 Each entry says how a bug showed, what caused it, and how it was fixed. They are listed by file name. The open ones are in [Known issues](../../docs/reference/known-issues.md).
 
+- [A build began again at every event](a-build-began-again-at-every-event.md)
 - [One signer's burst provoked its own refusals](a-burst-provokes-its-own-refusals.md)
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
 - [viem gave a leg's call the receipt of an earlier one](a-leg-gets-an-earlier-legs-receipt.md)
+- [A flag's list lost all lines but the first](a-list-loses-its-later-lines.md)
+- [A locked archive kept a stripe rotten](a-locked-archive-kept-a-stripe-rotten.md)
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
+- [During a migration, a sound bundle was called `malformed`](a-migration-makes-a-bundle-malformed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)
+- [A refused read passed for a lost stripe](a-refused-read-passed-for-a-lost-stripe.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
+- [A gateway asked a resting standby for provisional results, and got none](a-resting-standby-is-asked-for-provisional-results.md)
 - [A shared finalization skipped the check of its epoch](a-shared-finalization-skips-the-epoch.md)
 - [A chain that stopped for half a second had bundles refused for good](a-short-stop-refuses-bundles.md)
 - [TypeScript said `refused` of a payment that committed, through a signal or a callback](a-signal-brings-anothers-refusal.md)
+- [A step of the upgrade kept nodes of 0.5.0 from starting](a-step-of-the-upgrade-keeps-old-nodes-down.md)
 - [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
+- [A stripe was not synced after a kill](a-stripe-was-not-synced-after-a-kill.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
+- [One executor's zone made `status` fail at every gateway](a-zones-name-blinds-status.md)
 - [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
 - [A busy account outran the history that its follower proves spans with](account-outruns-its-history.md)
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
 - [A node that had been down refused an address that another seat had left](address-that-was-left.md)
 - [A well storage group hid a failing one from the alerts](alerts-with-storage-groups.md)
+- [An audit read no stripe, and nothing else found rot](an-audit-read-no-stripe.md)
 - [Answers differed from their description and their generated types](answers-differ-from-their-types.md)
 - [The answers of a chain's replicas could miss each other for ever](answers-of-replicas-miss-each-other.md)
 - [An executor on a full disk answered without its note](answers-without-a-note.md)
@@ -35,20 +45,25 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`supply` fails on a large busy chain](audit-outlasts-a-busy-chain.md)
 - [`supply` outlasts its slot](audit-outlasts-its-slot.md)
 - [An audit passed batches that were on no disk](audit-passes-from-memory.md)
+- [`audit` passes a batch whose signers it has not seen](audit-passes-unlisted-signers.md)
 - [Filling a gap in history ran past the disk's reserve](backfill-overruns-the-reserve.md)
 - [A backlog of scheduled calls stops its chain](backlog-stalls-a-chain.md)
 - [The backup of an unfinished restore is restored as complete](backup-of-an-unfinished-restore.md)
+- [A backup held every stripe open](backup-opens-every-stripe.md)
 - [A backup leaves out a chain that is named `lock`](backup-skips-a-chain-named-lock.md)
 - [A bad sector stopped a node, and was put down to the wrong segment](bad-sector-stops-a-node.md)
 - [The benchmark called a commit unanswered that its sender had been told](benchmark-calls-a-proven-commit-unanswered.md)
 - [A timeout blamed the healthy deciding chain](blamed-decider.md)
 - [The first payment after a pause was born expired](born-expired.md)
+- [Gateways and storage nodes could not follow sequencers of the next release](briefs-from-a-later-release-are-dropped.md)
+- [In a browser on a slow line, a watch downloaded one busy slot again and again](browser-watch-stalls-at-a-busy-slot.md)
 - [A bundle file committed with a leg missing](bundle-file-loses-a-leg.md)
 - [A bundle was overtaken when a gateway failed beside a stopped chain](bundle-overtaken-beside-a-stopped-chain.md)
 - [`bundle --account` paid from another account](bundle-pays-from-another-account.md)
 - [A burst from many keys filled a slow chain's window, and shut its callers out](burst-from-many-keys-fills-a-window.md)
 - [A burst of calls of `Roots` made sound executors look silent](burst-of-roots.md)
 - [The follower of a busy account never caught up](busy-account-never-catches-up.md)
+- [A call that was sent in order was overtaken](call-in-order-is-overtaken.md)
 - [A transaction passed its sender's bundle in the gateway](call-passes-a-bundle-in-the-gateway.md)
 - [A sender's later submission passed an early, large or over-quota one in the gateway](call-passes-a-parked-or-large-one.md)
 - [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
@@ -60,11 +75,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Cancelled reads took all of a gateway's places at the executors](cancelled-reads-fill-an-executor.md)
 - [Cancelled reads took all of an observer's places](cancelled-reads-fill-an-observer.md)
 - [A caller could ask executors for any number of spans by cancelling watches](cancelled-watches-free-their-turns.md)
+- [A session's cap for its chain's unit was shown, and did not bind](cap-for-the-unit-did-not-bind.md)
 - [A block that was bad in both copies of the catalog stopped the archiving for good](catalog-bad-in-both-copies.md)
 - [A sequencer behind a slow line never caught up](catch-up-on-a-slow-line.md)
 - [Catching up needed about twice the line that keeping up takes](catch-up-takes-slots-twice.md)
 - [A certificate spent the leader's grace behind the check of another](certificate-waits-out-the-grace.md)
 - [A lying chain pushed other chains' outcomes off an account's pages](chain-crowds-others-off-an-accounts-pages.md)
+- [`chain run` said "ready" while another program served](chain-run-takes-another-program-for-its-own.md)
 - [Precompiles within the budget of gas stalled a chain](cheap-gas-stalls-an-evm-chain.md)
 - [The checker failed sound runs](checker-behind-the-manual.md)
 - [The checker blamed a bundle that had committed before its chain was killed](checker-takes-a-stale-slot.md)
@@ -76,6 +93,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A commit was called `unverified` after the clock had jumped](clock-jumps-in-flight.md)
 - [An executor whose clock was set back at its start served no final reads](clock-set-back-at-start.md)
 - [A clock that was set back while its sequencer was down kept the log behind](clock-set-back-while-down.md)
+- [A closed port kept other chains' assets for good](closed-port-strands-other-assets.md)
 - [A command failed without an id, and its payment committed](command-hides-a-payment.md)
 - [The command line signed other values than it was given](command-line-signs-other-values.md)
 - [A command ran after a later one that was started beside it](commands-at-once.md)
@@ -83,9 +101,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A bundle that committed got no answer while one of its chains was down](commit-without-an-answer.md)
 - [A committed payment's resend got `no_pass` while its chain was down](committed-call-gets-no-pass.md)
 - [Compacting could take the room that the index needs](compacting-ignores-the-reserve.md)
+- [An early conflict blamed a call that was never made](conflict-blames-a-call-never-made.md)
 - [The Go client spent its whole timeout at a congested gateway](congested-gateway-takes-the-timeout.md)
 - [On a contended chain, a later Take used up the funds of a transaction that waited](contended-take-passes-a-waiting-transaction.md)
+- [A contract could close while its port was open](contract-closes-on-an-open-port.md)
 - [Putting all sequencers' clocks right takes up to a minute to count](corrected-clocks-are-doubted.md)
+- [A courier ran on without a key or a pass](courier-outlives-its-key.md)
+- [An errand's courier passed for the payer](courier-passes-for-the-payer.md)
 - [A sequencer that crashed just after its change of key never came back](crash-after-a-new-key.md)
 - [A cursor from slots that were given up never worked again](cursor-in-lost-slots.md)
 - [A gateway that had missed a takeback served the new results](cursor-misses-a-takeback.md)
@@ -94,6 +116,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An archived file with one bad record could go without being missed](damaged-file-goes-unmissed.md)
 - [One damaged bit stalled a link for minutes](damaged-length-stalls-a-link.md)
 - [A dead chain's bundles hold a pool on another chain (open)](dead-chain-holds-a-pool.md)
+- [Dead nodes hid a lost pack, and could not be replaced](dead-nodes-hide-a-lost-pack.md)
 - [A deciding leg waits past its turn, and its chain is blamed](decider-waits-past-its-turn.md)
 - [A call that a liar had declined or called saved ran after a later one](declined-by-a-liar-runs-late.md)
 - [`account` said that keys stay as they are, after a change that could still commit](declined-key-change-called-undone.md)
@@ -103,11 +126,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The default EVM id let transactions replay between networks](default-evm-id-replays.md)
 - [A slot that deleted much of the state copied it twice](deletes-copy-the-state.md)
 - [Deletes load all their old values from a state on disk](deletes-load-a-state-on-disk.md)
+- [A deposit went to an account that nobody can sign for](deposit-to-an-account-without-a-key.md)
 - [A description picks other embedded fields than answers have](description-picks-other-fields.md)
 - [Nodes that had missed lost slots never came back](down-during-lost-slots.md)
 - [A submission's own draft built to another id, in TypeScript](draft-builds-to-another-id.md)
 - [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
 - [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
+- [A drill's guardian vetoed every statement of the real port](drills-guardian-vetoes-the-real-port.md)
 - [An Ethereum transaction of a drill was valid on the real network](drills-transaction-counts-for-real.md)
 - [A dropped block's outcomes were signed again, under an amendment that it lacked](dropped-block-is-signed-under-a-later-amendment.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
@@ -130,6 +155,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node with tiny segments rewrote one batch for ever](endless-rewrite.md)
 - [A recovery kept slots that its only survivor then forgot](era-forgets-fetched-slots.md)
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
+- [An errand committed after a final block had shown it as lapsed](errand-commits-after-its-end.md)
+- [A session passed its cap and payees by an errand](errand-passes-a-sessions-limits.md)
 - [`eth_createAccessList` listed accounts that are warm already](evm-access-list-with-authorities.md)
 - [Receipts took an EVM server's memory before it was counted](evm-answers-outgrow-memory.md)
 - [A call that an EVM server's rollback cut short looked like a refusal](evm-call-cut-by-a-rollback.md)
@@ -166,6 +193,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The explorer left out payments of assets](explorer-skips-asset-payments.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
 - [One failed login ended the indexer](failed-login-ends-the-indexer.md)
+- [A stranger's failing errands and dry runs stopped everybody else's](failing-errands-starve-others.md)
 - [Legs that are going to fail fill the queue at a key](failing-legs-fill-a-queue.md)
 - [Strangers' false claims fill the queue at a key](false-claims-fill-a-queue.md)
 - [A key without funds made an untrusted chain's payments abort](false-claims.md)
@@ -195,9 +223,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Followers misjudged a refused upgrade](followers-misjudge-a-refused-upgrade.md)
 - [Followers of a suspended chain never got its last outcomes](followers-of-a-suspended-chain.md)
 - [A forfeit before the give-up does not mend its chain](forfeit-before-the-give-up.md)
+- [After a forfeit, an errand that had committed lapsed too](forfeit-lapses-a-committed-errand.md)
+- [A forfeit made scheduled calls anew, and their errands paid twice](forfeit-pays-errands-twice.md)
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
+- [Two formats changed after they had been released](formats-changed-after-their-release.md)
 - [A restore dropped archived payments, since earlier ones had stayed behind](freed-padding-leaves-a-hole-in-the-archive.md)
 - [An indexer that froze within a statement held up its standby](frozen-indexer-holds-up-its-standby.md)
 - [An account with a full balance blocked a market](full-balance-blocks-a-market.md)
@@ -231,9 +262,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A healthy network said that too few nodes answer](healthy-nodes-called-silent.md)
 - [In TypeScript, calls for a stopped chain held up their signer's others](held-call-holds-other-chains.md)
 - [A held view gives a proof that does not verify](held-view-gives-a-false-proof.md)
+- [An account in hex funded two that nobody has](hex-account-funds-nobody.md)
 - [An executor deleted history that it could not read just then](history-deleted-after-a-failed-read.md)
 - [The history of the zero account listed everyone's](history-of-the-zero-account.md)
 - [A holder went back to a key of its old forecast, over a later call](holder-returns-to-its-forecast.md)
+- [Shards reached the archive out of order again](holes-in-archived-shards.md)
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
 - [An honest decline stopped a signer on healthy chains](honest-decline-stops-a-signer.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
@@ -246,6 +279,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
 - [The indexer hung for 16 minutes when its database's address vanished](indexer-hangs-on-a-vanished-database.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
+- [`chain inherit` left a replaced key in place, and let a chain's owner take accounts](inherit-leaves-a-replaced-key.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
 - [Arguments arrived as other values than were signed](json-changes-values.md)
@@ -280,6 +314,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Two liars that showed the others different blocks kept the log slow](liars-that-split-the-voters.md)
 - [A folder archive took nothing beneath a link](linked-folder-takes-nothing.md)
 - [A node died once the reader of its log had gone](log-reader-ends-a-node.md)
+- [Logs from a receipt's block failed at a server that lagged](logs-from-a-receipts-block.md)
+- [`exit` returned no deposit through an ordinary provider](logs-in-ranges-that-a-node-refuses.md)
+- [An errand's lone leg on another chain did not decide](lone-leg-of-an-errand-does-not-decide.md)
 - [Both clients gave up a read's answer that was still arriving](long-answer-is-given-up.md)
 - [A sequencer that was long down read every missed slot before it voted](long-down-sequencer-reads-every-slot.md)
 - [One long error text made a chain's reports unreadable](long-error-text.md)
@@ -328,6 +365,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A new index undid the repair of archived rot](new-index-undoes-a-repair.md)
 - [After a change of its key, a storage node fetched and archived its past again](new-key-refetches-the-archive.md)
 - [A sequencer with a new key waits in the era that seats it](new-key-waits-in-its-own-era.md)
+- [New results stopped a chain that had asked for the time](new-results-stop-at-an-alarm.md)
 - [A release with a newer client format would have refused its own log](newer-format-refuses-earlier-switches.md)
 - [A sequencer with the lost log stopped a restored one for good (partly open)](newer-sequencer-stops-a-restored-log.md)
 - [`sudo harborline member new-key` took a node down](next-key-made-by-root.md)
@@ -335,6 +373,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An executor could not start on a full disk after a power cut](no-room-for-the-mark.md)
 - [An observer kept no state for replays, with 24 GB free](no-states-on-a-large-disk.md)
 - [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
+- [The way back after a switch of the rules failed beside archives](no-way-back-beside-archives.md)
 - [Storage nodes, gateways and running executors went on past a restored log](nodes-ahead-of-a-restored-log.md)
 - [TypeScript's `Observer` hung on a malformed API key, and printed it](observer-client-hangs-on-a-bad-key.md)
 - [An observer stalled after its slow clock was put right](observer-stalls-after-its-clock-is-set.md)
@@ -355,12 +394,14 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An older release ran on an upgraded folder](old-release-runs-on-new-data.md)
 - [With an older viem, a lying server still chose a transaction's network](old-viem-takes-a-servers-chain-id.md)
 - [An audit of an older slot was taken for a loop](old-view-taken-for-a-loop.md)
+- [An older `recover` called a healthy log lost](older-tools-misjudge-a-newer-log.md)
 - [One caller had all of an EVM server's bundles refused](one-caller-blocks-all-bundles.md)
 - [One caller's open bundles filled an EVM server's whole allowance](one-caller-fills-a-servers-allowance.md)
 - [One caller took all places for Fetch, or for changes of the registry](one-caller-takes-all-places.md)
 - [One chain took away every account's page, or hid other chains' ids](one-chain-breaks-the-explorer.md)
 - [One chain broke TypeScript clients on all chains](one-chain-breaks-typescript.md)
 - [One lying executor can hold up its chain's upgrade (open)](one-executor-holds-up-an-upgrade.md)
+- [One frozen gateway blocked a browser for 11 s](one-frozen-gateway-blocks-a-browser.md)
 - [One gateway's word ended a call, beside a good gateway](one-gateway-ends-a-call.md)
 - [One executor could stop the log](one-peer-stops-the-log.md)
 - [In containers, a restore made a real copy unasked](one-place-for-all-containers.md)
@@ -381,10 +422,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An executor passed over its own checkpoint for an error that was not that file's](own-checkpoint-is-passed-over.md)
 - [A sender's earlier bundle overwrote her later calls](own-order.md)
 - [A node charged its own pause to an executor](own-pause-charged-to-an-executor.md)
+- [With a program's own transport, a watch stayed at a frozen gateway](own-transport-watch-cannot-hang-up.md)
 - [A chain's owner could keep every node from starting](owner-stops-starts.md)
 - [An owner could take a node's next key](owner-takes-a-key.md)
 - [Owners could fill the registry for good](owners-fill-the-registry.md)
+- [One lying member ran storage nodes or sequencers out of memory](padded-messages-keep-memory.md)
 - [A later call still overtook a leg that stood aside](parked-legs-out-of-order.md)
+- [A checksummed address gave another party's account](party-of-a-checksummed-address.md)
 - [A passing error deleted all of an executor's checkpoints](passing-error-deletes-checkpoints.md)
 - [A passing error deleted a storage node's index](passing-error-drops-the-index.md)
 - [A passing read error erased the archive's catalog](passing-read-error-erases-the-catalog.md)
@@ -409,10 +453,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A plan by itself undid work that another chain had saved](plan-undoes-another-chains-saved-work.md)
 - [A plan undid work that another chain had saved](plan-undoes-saved-work.md)
 - [`plant` called a bug missed that the benchmark had caught](plant-misses-executors-that-stop.md)
+- [A cancelled deposit counted as made, and a paid claim as unpaid](port-misreports-a-transaction.md)
 - [After a power cut, changed code changed a verified final outcome](power-cut-changes-an-outcome.md)
 - [A light stream of precompile calls starved ordinary calls](precompiles-starve-ordinary-calls.md)
 - [TypeScript's `prepare` signed what its draft held later](prepare-signs-a-later-draft.md)
 - [A key's proof showed a half-migrated state](proof-of-a-half-migrated-key.md)
+- [`prune` deleted the shards of slots that a recovery had given up](prune-deletes-a-given-up-era.md)
 - [Slots were dated back after all clocks had been set right](question-spans-a-clock-step.md)
 - [Under a light load, a deciding chain had a quarter of its time](quick-slots-hurry-a-deciding-chain.md)
 - [On starved cores a quiet chain's work was refused beside a slow chain's flood (partly open)](quiet-chain-is-shed-on-starved-cores.md)
@@ -420,6 +466,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A caller over its quota had its admitted calls delayed](quota-delays-admitted-calls.md)
 - [A quota was reported as an outage, or as a loss](quota-looks-like-an-outage.md)
 - [A read was held to a slot that a recovery had lost](read-held-to-a-lost-slot.md)
+- [Readers crowded out a node's checks](readers-crowded-out-a-nodes-checks.md)
 - [An emptied storage node was ready while a batch with few receipts was open](ready-before-a-half-signed-batch.md)
 - [An emptied storage node was ready while its old receipts could still be ordered](ready-before-old-receipts-are-decided.md)
 - [A gateway was ready beside frozen storage](ready-beside-frozen-storage.md)
@@ -432,32 +479,41 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A restart made a storage successor ready before it had rebuilt](rebuild-ended-by-a-restart.md)
 - [A storage node's rebuild, restore or new index never ended](rebuild-never-ends.md)
 - [An ordinary message passed for a payment](receipt-passes-for-payment.md)
+- [`recover` suggested an end before slots that a pack had](recover-ends-before-a-pack.md)
 - [A recovery dropped the only state of slots that it could have kept](recovery-drops-the-state-of-a-kept-slot.md)
 - [A recovery lost an owner's objection](recovery-loses-an-objection.md)
 - [A recovery does not say that clients have lost all gateways](recovery-strands-clients.md)
 - [Beside a frozen gateway, a true refusal became a minute of waiting](refusal-beside-a-frozen-gateway.md)
 - [Floods with a wrong key, or over a quota, were not slowed](refusals-were-not-slowed.md)
 - [A refused registration harmed the chains of a shared executor](refused-chain-harms-its-group.md)
+- [One payee that the token refused held up others' withdrawals](refused-payee-holds-up-others.md)
 - [`Refused` was set for a payment that had committed](refused-though-committed.md)
 - [An upgrade was refused, and the log admitted it](refused-upgrade-is-admitted.md)
 - [After one failed write of the registry, sequencers dropped all later slots](registry-never-written.md)
+- [A relay waited for ever behind a lost transaction](relay-waits-behind-a-lost-transaction.md)
 - [Remembered ids were outside an executor's bound on memory](remembered-ids.md)
 - [Removing all of `[clients]` revoked no key](removed-block-revokes-no-key.md)
 - [A renamed field left stale rows in the index](renamed-field-leaves-stale-rows.md)
 - [A stall of the disk during a repair ended a sequencer](repair-ends-a-sequencer.md)
 - [A follower on a thin link never caught up](repeats-look-like-silence.md)
 - [A replaced key owns its account on a later chain](replaced-key-owns-a-later-chain.md)
+- [A replaced key stayed an account's exit](replaced-key-stays-the-exit.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
 - [A replay that found no room left its gap for ten minutes](replay-rests-after-a-full-disk.md)
 - [A stranger's replays used up a user's pass](replays-use-up-a-pass.md)
 - [A submission lost its place at the gateway when it was resent](resend-loses-its-place.md)
 - [A chain's program lost a SIGTERM at its start](restart-in-utc-loses-a-signal.md)
+- [After a restart and one timeout, every new payment aborted](restart-pays-in-its-old-lane.md)
 - [A restart split a chain's replicas](restart-splits-replicas.md)
+- [A restarted guardian vetoed a true statement](restarted-guardian-vetoes-a-true-statement.md)
 - [A lone survivor forgot its fetched slots in a restart](restarted-survivor-forgets-slots.md)
 - [A restore took a sequencer's archive for one log in order](restore-after-a-leap.md)
 - [A restore succeeds beside an empty archive](restore-beside-an-empty-archive.md)
+- [With default settings, a restore dropped all that came after the backup](restore-drops-what-packs-have.md)
 - [A restore from before a give-up keeps slots that no chain can run](restore-loses-a-give-up.md)
 - [A restore stops at a running gateway](restore-stops-at-a-running-gateway.md)
+- [A list that was cut short ended a restore with success](restore-stops-at-a-truncated-list.md)
+- [A restore trusted what release 0.5.0 could not tell apart](restore-trusts-times-and-paths.md)
 - [A restore waited for archived files that were lost before its backup](restore-waits-for-files-that-were-lost.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
 - [A plain restore made storage report a damaged segment](restored-segment-called-damaged.md)
@@ -474,6 +530,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The backup of running storage that has lost its archive is called whole](running-storage-stays-whole.md)
 - [One sender's runs past their forecasts stalled a chain](runs-past-their-forecasts-stall-a-chain.md)
 - [TypeScript built one id twice from a draft with only a salt](salted-draft-builds-one-id-twice.md)
+- [TypeScript's save called a bundle refused that then committed](save-calls-a-commit-refused.md)
 - [A caller that waited only for `saved` overfilled a hot key](saved-bundle-gives-up-its-turn.md)
 - [A saved call ended as `out_of_order`, and committed](saved-call-ends-out-of-order.md)
 - [TypeScript's `save` gave up its proof after one failed read](saved-is-not-checked-again.md)
@@ -492,6 +549,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A good gateway that was far, paused or down lost its say](second-opinion-cut-short.md)
 - [In TypeScript, a bundle's second signature had no position](second-signature-had-no-position.md)
 - [A follower missed the second of two takebacks](second-takeback-is-missed.md)
+- [Send had a data race](send-races-with-its-client.md)
 - [A sequencer that was cut off, or whose disk hung, was ready](sequencer-ready-while-useless.md)
 - [A sequencer was ready while it lacked the slots of a lost archive](sequencer-ready-without-its-archive.md)
 - [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
@@ -510,11 +568,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
+- [The Go client never connected while a name server was down](slow-name-server-is-a-silent-gateway.md)
 - [A long wait and a slow report ended as `timeout`](slow-report-after-a-wait.md)
 - [Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)](slow-reports-look-like-a-hot-key.md)
 - [With slow slots a restarted sequencer signed without its nonce](slow-slots-skip-the-nonce.md)
 - [A steady slow subscriber was dropped](slow-subscriber-is-dropped.md)
 - [The gateway cut off transfers on a slow line](slow-transfers-are-cut.md)
+- [Small faults that a newcomer meets](small-faults-of-the-command-line.md)
 - [An emptied executor of a large, busy chain never caught up](snapshot-after-snapshot.md)
 - [A snapshot made an observer's false outcomes final](snapshot-blesses-false-outcomes.md)
 - [A scheduled call that changes another due call](stale-agenda.md)
@@ -526,13 +586,17 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)
 - [A starting executor entered an era that it had refused](starting-executor-leaves-its-era.md)
 - [On starved cores, storage took over a minute to get ready](starved-storage-is-ready-late.md)
+- [State diffs lacked new code, and the system contract's writes](state-diffs-lack-writes.md)
 - [Under `LimitDATA` an executor ran out of memory at half of its limit](state-mapped-twice.md)
 - [`status` said that a well network was not serving, after one late answer](status-calls-well-nodes-silent.md)
 - [`status` counted a gateway that had never run](status-counts-a-missing-gateway.md)
 - [Status overstated the redundancy of a grown group](status-counts-added-seats-for-old-batches.md)
 - [`status` blamed disks and links for a node that was unready because of its archive](status-hides-the-archive.md)
+- [`status` said that a needed zone could be lost](status-spares-a-needed-zone.md)
 - [Status spared nodes that a grown group's old batches need](status-spares-nodes-that-old-batches-need.md)
 - [A sequencer that steps in can panic on a new chain](stepping-in-panics-on-a-new-chain.md)
+- [Stolen wardens' keys lifted the daily cap](stolen-keys-lift-the-cap.md)
+- [Stolen wardens' keys kept the guardian busy, and a false statement paid out](stolen-keys-stall-the-guardian.md)
 - [`start` failed at Ctrl-C if a replaced node was just leaving](stop-fails-for-a-retiring-node.md)
 - [A clean stop often saved no state](stop-saves-no-state.md)
 - [A stopped chain's bundles held up others at an EVM server](stopped-chain-holds-up-a-servers-bundles.md)
@@ -545,11 +609,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
 - [A needed slow clock kept the log behind, and a boot gave it a lost lead back](storage-settles-whose-clock-is-right.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
+- [A committed payment's stored bytes ended as "not sent"](stored-bytes-called-not-sent.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
 - [Strangers use up a full chain's room for first changes of keys (a stated limit)](strangers-use-up-the-room-for-keys.md)
 - [An earlier call strayed to a counter, and overwrote its sender's later Add](stray-call-overwrites-a-later-add.md)
 - [One sequencer that was newer than the backup stopped a restored network](successor-stops-a-restored-network.md)
+- [`supply` accused sound books, beside a new chain](supply-accuses-a-new-chain.md)
 - [`harborline supply` found no fault while a part of the supply was missing](supply-passed-with-a-part-missing.md)
 - [`supply` passes a chain that it has not checked](supply-passes-an-old-chain.md)
 - [`supply` ran out of fuel on a sound exchange](supply-runs-out-of-fuel.md)
@@ -567,8 +633,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A test of followers sometimes ran for ever](test-waited-for-a-merged-span.md)
 - [Tests of clients and observers assumed that nobody is late](tests-assume-that-nobody-is-late.md)
 - [Tests that run side by side could draw the same ports](tests-draw-the-same-ports.md)
+- [Three tests failed by chance](tests-that-failed-by-chance.md)
 - [The command line signed a text argument as a number](text-argument-signed-as-a-number.md)
+- [A thawed EVM server served old state as `latest`](thawed-server-serves-old-state.md)
 - [A thief stops the replacement of his keys](thief-stops-a-revocation.md)
+- [A thief's exit outlasted the replacement of all keys](thiefs-session-keeps-the-exit.md)
 - [On a thin line an abort beside a silent chain was never told](thin-line-never-carries-the-log.md)
 - [A restarted sequencer on a thin line stays behind (still open)](thin-line-stays-full.md)
 - [A sender's third Take used up the funds of her second](third-take.md)
@@ -582,6 +651,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A torn sector of the catalog made archived data unreadable](torn-catalog.md)
 - [A torn sector of the index of slots lost slots that were intact](torn-index-of-slots.md)
 - [Two checks asked for what the fixes had ended](two-checks-asked-for-old-behaviour.md)
+- [Two clients of one process aborted each other's payments](two-clients-overtake-each-other.md)
 - [Two copies of a folder can run if they cannot reach each other](two-copies-out-of-reach.md)
 - [A restore mixed the files of two disks](two-files-of-one-number.md)
 - [Two lying sequencers kept the log slow for over 20 s](two-liars-keep-the-lead.md)
@@ -613,16 +683,21 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After the upgrade from 0.1.0, healthy new positions were closed out](upgraded-market-closes-out.md)
 - [Both clients resent a request that was still leaving](upload-is-sent-again.md)
 - [`usage` said that honest gateways lie](usage-accuses-honest-gateways.md)
+- [In a drill, usage called real sponsored legs unsponsored](usage-in-a-drill-accuses-gateways.md)
+- [A user could take an errand's lapse back](user-takes-a-lapse-back.md)
+- [One failed request in 20 s kept a veto too cheap for a block](veto-is-never-raised.md)
 - [Fields of a bundle were dropped, and the rest committed](viem-drops-fields-of-a-leg.md)
 - [viem lost the logs of a large poll](viem-loses-a-large-poll.md)
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
 - [Votes cast ahead let fast clocks move the log](votes-ahead-let-fast-clocks-move-the-log.md)
+- [A new warden with a full volume stopped for good, and blamed a recovery](warden-blames-a-recovery.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [On starved cores, watchers made their gateway unavailable](watchers-starve-the-gateway.md)
+- [Watchers hung on their Ethereum node, logged its key, and said nothing when blind](watchers-trust-a-perfect-node.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Withdrawals that were read from the journal changed afterwards, and the log ended](withdrawals-alias-the-journal.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)
