@@ -70,7 +70,8 @@ func start(t *testing.T, faults ...workload.Fault) *Injector {
 	in := must(New(w, nodes, t.TempDir(), t.Logf))
 	t.Cleanup(nodes.Kill)
 	require.NoError(t, nodes.Start())
-	require.NoError(t, nodes.WaitReady(t.Context()))
+	standIns := localnet.Net{Nodes: nodes.Nodes} // which have no log whose rules could be waited for
+	require.NoError(t, standIns.WaitReady(t.Context()))
 	return in
 }
 
