@@ -74,9 +74,10 @@ func (c *Core) HoldsSigned() bool {
 	return len(h.doubts) == 0 && !c.watch.silent() && !slices.ContainsFunc(h.states[:], h.countsOn)
 }
 
-// ArchiveFault reports whether the node's archive is silent, or has failed to give a stripe that a certificate counts on.
+// ArchiveFault reports whether the node's archive is silent, has failed to give a stripe that a certificate counts on, or refuses reads while
+// the node waits for its checks.
 func (c *Core) ArchiveFault() bool {
-	return c.watch.silent() || c.held.countsOn(c.held.lacking())
+	return c.watch.silent() || c.held.countsOn(c.held.lacking()) || (len(c.watch.refused) > 0 && !c.HoldsSigned())
 }
 
 // countsOn reports whether a certificate counts on the node's stripe of any of some slots.

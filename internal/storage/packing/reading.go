@@ -111,8 +111,12 @@ func (c *Core) read(r *reading, done func(error)) {
 			c.watch.witness = new(*r.pack)
 		}
 		if disklog.AnswerOf(err) != disklog.Unavailable || r.strikes >= disklog.MaxStrikes || r.tries == r.mostTries {
+			delete(c.watch.refused, r)
 			done(err)
 			return
+		}
+		if !disklog.IsShortage(err) {
+			c.watch.noteRefused(r)
 		}
 		c.cfg.After(retryPause.Pause(r.tries-1), func() { c.read(r, done) })
 	})

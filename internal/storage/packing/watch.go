@@ -32,9 +32,18 @@ type watch struct {
 	moveAfter int
 	// unmoved are those that it has refused today, which must hold up no others.
 	unmoved spans.Set[wire.Slot]
+	// refused are the readings that wait for another try.
+	refused map[*reading]bool
 }
 
 func (w *watch) silent() bool { return w.unanswered > silenceTicks }
+
+func (w *watch) noteRefused(r *reading) {
+	if w.refused == nil {
+		w.refused = map[*reading]bool{}
+	}
+	w.refused[r] = true
+}
 
 func (c *Core) watchShelf() {
 	w := &c.watch
