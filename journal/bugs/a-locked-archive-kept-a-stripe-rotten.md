@@ -8,5 +8,3 @@ and a move that fails no longer holds up the others. It does so only while a fif
 **Test.** `TestAStripeThatALockedArchiveCannotReplaceIsMendedOnTheDisk`.
 
 **Cost.** Any stripe whose move has failed stays on the disk for up to a day, where it was tried again each minute.
-
-The first form of the fix tried a refused check again without a word, so `status` no longer named the archive of a node that had started beside a dead one. `TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt` found that. A node now names its archive while it waits for a refused check.

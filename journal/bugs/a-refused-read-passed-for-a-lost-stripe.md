@@ -20,9 +20,11 @@ One refused sample made a node unready, and two had it write a sound stripe agai
 **Options that lost.** To count a pack again at 7 holders would let its shards go with no margin. To take a sample's word for "holds" could lose data: six stripes rot in one row, the nodes restart and forget, their samples pass, and the last shards go.
 So a node reads such a stripe whole first. To retry inside the bucket's client would hold a call for minutes, and would not serve folders.
 
-**Cost.** After each start a node reads whole the stripes of its broken packs, and of packs beside a give-up. An archive that is down at a start shows as a fault after 20 s, and no longer at once.
+**Cost.** After each start a node reads whole the stripes of its broken packs, and of packs beside a give-up.
 A pack that too many archives refuse for good cannot be given up until the operator removes those files. Beside nodes of 0.6.0, a pack that is truly lost may stay "cannot be told yet" until they are upgraded.
 
 **What misled.** After the first change that followed 0.6.0, both scripts on processes passed, once each. The simulated test still had a node call a sound stripe lost.
 My first test of the forgotten rot passed with its bug planted, since a whole read ended before the node spoke. Its archives now refuse long reads.
 The recovery case `packs-broken-beside-new-indexes` relied on a broken pack staying so. It now keeps one node away, so that the pack lacks its margin.
+A second look found that it then passes with its own bug planted, so it no longer guards that bug.
+The first form of the fix tried a refused check again without a word, so `status` no longer named the archive of a node that had started beside a dead one. `TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt` found that. A node now names its archive while it waits for a refused check.
