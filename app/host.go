@@ -59,7 +59,7 @@ type Invocation struct {
 	Heritage  *Heritage    // for the call that brings such keys
 	Straddles bool         // the call was ordered before version 6 of the rules, so its bundle's other legs may have run under earlier ones
 	Forfeits  bool         // the chain follows its admitted verdicts, so a leg runs only once its bundle has committed
-	Doubted   wire.Time    // for an errand's end: what DoubtKey has
+	Doubted   wire.Time    // for an errand's end: it is in doubt if it was placed by then
 	CapsKeys  bool         // a call may use only MaxKeysPerCall keys
 	Ration    Ration       // of a GasCall
 	Scratch   *Context     // if not nil, it is overwritten and used in place of a new one

@@ -10,7 +10,7 @@ forfeit has none: a lapse waits for an open leg of its errand, and a leg whose b
 The forfeit goes by the rules of the slot that admitted it, and not by those of the slots that it runs again. Only the forfeit gives those their results, so no old root changes, and a checkpoint from before the switch is safe too.
 
 **Rejected.** Running a forfeit's legs at the time of their yes would also keep the ids of errands that legs place. But transactions wait for no holds there, so time would go back for the keys that they share. Those errands
-[end as forfeited](forfeit-lapses-a-committed-errand.md) instead.
+[end as forfeited](forfeit-lapses-a-committed-errand.md) instead, and so do [those that a leg had scheduled](forfeit-places-an-errand-after-its-bundle.md).
 
 **Cost.** Version 7 (`BlindForfeits`).
 

@@ -185,6 +185,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 				c.keys.write(t.cell, t.apply(c.keys.read(t.cell), &c.slabs.counters))
 			}
 		}
+		c.followErrands(it, e.events)
 	}
 	if it.isScheduled() && reason.Cause != wire.Committed && reason.Cause != wire.Failed {
 		c.retryScheduled(it)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/executor/resolve/idset"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -136,7 +137,7 @@ func (c *Chain) start(it *item) {
 	}
 	it.postponed = false
 	if c.isLapse(it) {
-		if it.doubted = c.doubted(); c.lapseMustWait(it) {
+		if it.doubted = c.doubtedFor(app.ErrandEndedBy(it.args)); c.lapseMustWait(it) {
 			if c.wait(it, deferred) {
 				c.setTimer(it, c.slot+1)
 			}

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/harborline/internal/protocol/quirk"
@@ -42,11 +43,15 @@ func (c *Chain) dropVerdicts() {
 	}
 }
 
-// awaitLog gives a leg the stage of one that runs at its commit.
+// awaitLog gives a leg the stage of one that runs at its commit. It keeps the earliest time that the leg's yes can have had.
 func (c *Chain) awaitLog(it *item) {
+	var first setting
+	if c.heedsErrandsInForfeit() {
+		first.time = cmp.Or(it.ran.time, c.setting().time)
+	}
 	it.dropClaims()
 	c.setRevoked(it, nil)
-	it.effect, it.shared, it.ran, it.output = effect{}, true, setting{}, 0
+	it.effect, it.shared, it.ran, it.output = effect{}, true, first, 0
 	c.keep(it, voted)
 }
 
@@ -61,6 +66,9 @@ func (c *Chain) commitOrForfeit(it *item) {
 		c.forfeit(it)
 		return
 	}
+	if result.ReadTime {
+		c.noteLag(it)
+	}
 	it.setEffect(effect{result: result.Value, events: result.Events, touches: c.call.touches})
 	c.record(it, wire.Reason{}, 0)
 }
@@ -68,6 +76,7 @@ func (c *Chain) commitOrForfeit(it *item) {
 func (c *Chain) forfeit(it *item) {
 	if c.mayBeHomeLeg(it) {
 		c.doubtErrands()
+		c.noteUnmatched(it)
 	}
 	c.record(it, forfeited, c.cfg.Chain)
 }

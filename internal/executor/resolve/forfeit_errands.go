@@ -16,14 +16,11 @@ var errandInDoubt = reasonOf(app.ErrNoErrand.Withf("the errand is forfeited, sin
 // doubtErrands puts all open errands in doubt.
 func (c *Chain) doubtErrands() {
 	if c.heedsErrandsInForfeit() {
-		c.keys.write(c.keys.get(app.DoubtKey), app.EncodeCounter(uint64(c.time)))
+		c.setCount(app.DoubtKey, uint64(c.time))
 	}
 }
 
-func (c *Chain) doubted() wire.Time {
-	time, _ := app.DecodeCounter(c.finalValue(app.DoubtKey))
-	return wire.Time(time)
-}
+func (c *Chain) doubted() wire.Time { return wire.Time(c.finalCount(app.DoubtKey)) }
 
 // mayBeHomeLeg holds for a refused leg of any errand too, since that keeps no messages.
 func (c *Chain) mayBeHomeLeg(it *item) bool {
@@ -37,8 +34,9 @@ func (c *Chain) carriesDoubtedErrand(it *item) bool {
 	if it.method != errand.Call || c.forfeits() {
 		return false
 	}
-	doubted := c.doubted()
-	return doubted != 0 && app.ErrandInDoubt(c.finalValue, errand.IDOf(it.args), doubted)
+	id := errand.IDOf(it.args)
+	doubted := c.doubtedFor(id)
+	return doubted != 0 && app.ErrandInDoubt(c.finalValue, id, doubted)
 }
 
 func (c *Chain) isLapse(it *item) bool {

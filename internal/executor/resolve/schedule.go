@@ -83,6 +83,7 @@ func (c *Chain) startScheduled() {
 		}
 		c.keys.write(k, nil)
 		c.guessing.note(touch{key: k.key, written: true})
+		c.noteOverdue(appointment.At)
 		c.startAppointment(appointment, started)
 		started++
 	}
