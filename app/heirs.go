@@ -86,6 +86,8 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 // Heritage is what a host knows of the keys that an open chain may inherit.
 type Heritage struct {
 	Witness ChainID // the older chain that must confirm them, or 0
+	// OnlySource says that keys in the genesis data can have come from no other chain.
+	OnlySource bool
 	// InGenesis returns the keys that the chain's genesis data gave an account. Like a Host's methods, it halts if it cannot tell.
 	InGenesis func(Account) (_ authority.Heirs, listed bool)
 }
@@ -93,7 +95,8 @@ type Heritage struct {
 var errNoWitness = ErrNotAuthorized.Withf(`an open chain takes keys only on the older chain's word: use this release's "harborline chain inherit"`)
 
 // mayInherit wants the older chain's answer for the keys. It reports whether they would be news to an account that has never changed
-// its keys here: one without an entry, or with the very keys that the genesis data gave it.
+// its keys here: one without an entry, or with the very keys that the genesis data gave it. Those give way only to
+// the chain that they came from, since any other may hold staler ones, and never to a first key that they have retired.
 func mayInherit(ctx *Context, heirs authority.Heirs) (bool, error) {
 	stored := ctx.getOwn(authority.EntryKey(heirs.Account))
 	if quirk.Of(ctx).OwnersBequeath {
@@ -109,12 +112,20 @@ func mayInherit(ctx *Context, heirs authority.Heirs) (bool, error) {
 	} else if stored == nil {
 		return !heirs.AreFirstKey(), nil
 	}
-	first, listed := ctx.heritage.InGenesis(heirs.Account)
-	if !listed {
+	now := authority.Decode(heirs.Account, stored)
+	if !ctx.heritage.OnlySource || revivesFirstKey(&now, heirs) {
 		return false, nil
 	}
-	now := authority.Decode(heirs.Account, stored)
-	return hasOnly(&now, first) && !hasOnly(&now, heirs), nil
+	first, listed := ctx.heritage.InGenesis(heirs.Account)
+	return listed && hasOnly(&now, first) && !hasOnly(&now, heirs), nil
+}
+
+// revivesFirstKey reports whether heirs give a retired first key a role that an entry denies it.
+func revivesFirstKey(entry *authority.Entry, heirs authority.Heirs) bool {
+	has := entry.Find(heirs.Account).Role
+	return has != authority.Owner && slices.ContainsFunc(grantsOf(heirs), func(g Grant) bool {
+		return g.Key == heirs.Account && g.Role != roles[has]
+	})
 }
 
 // hasOnly reports whether an entry has the grants that storeHeirs would give it.

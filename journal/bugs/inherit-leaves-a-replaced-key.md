@@ -13,7 +13,7 @@ The same call let the owner of an open chain name its own key for any account wi
   The registry fixes that chain: `keys_from`, or else the default, and only if it is as old as the network. A later chain's entries rest on its own owner's word.
 - *Whether the account has changed its keys here.* The replica compares the entry with the genesis data, which it holds to the registry's digest. It reads that only when asked, and stops if it cannot, as for unreadable state.
 
-An account whose first key owns it again on the older chain gets that key back. One without any entry there is left alone: its first key may have been replaced on another chain, from which 0.5.0 took the genesis data.
+Keys of the genesis data give way only as [a later bug](inherit-brings-a-retired-key-back.md) allows. An account without any entry on the older chain is left alone: its first key may have been replaced on another chain, from which 0.5.0 took the genesis data.
 
 | option that lost | why |
 |---|---|
@@ -32,4 +32,4 @@ An account that has changed its keys, and then changed them back to exactly thos
 
 **A near miss.** Calls that are run ahead on other goroutines are set up without their method's name. Such a guess of `_inherit` would have lacked both facts, so it is never guessed.
 
-**Tests.** `TestAnOpenChainsOwnerCannotTakeAnAccount`, `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` and `TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys` in `resolve`, and `TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt` in `cli`.
+**Tests.** `TestAnOpenChainsOwnerCannotTakeAnAccount`, `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` and `TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys` in `resolve`.

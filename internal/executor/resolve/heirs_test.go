@@ -94,6 +94,7 @@ func newOpenStory(t *testing.T, edit func(*resolve.Config), first ...authority.H
 		if c.Chain != 1 {
 			return
 		}
+		c.OnlySource = true
 		c.Witness, c.GenesisHeirs = witness, func() (map[app.Account]authority.Heirs, error) {
 			all := map[app.Account]authority.Heirs{}
 			for _, heirs := range first {
@@ -210,8 +211,18 @@ func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.
 		s.requireOwner(2, 6, 2, 7)
 		s.requireOwner(3, 7, 3, 8) // the key of the genesis data is out
 		s.requireOwner(4, 6, 4, 7, 8)
-		s.requireOwner(10, 10, 8)
+		s.requireOwner(10, 8, 10) // a retired first key never comes back
 	}
+}
+
+func TestKeysOfTheGenesisDataStayIfTheyMayHaveComeFromAnotherChain(t *testing.T) {
+	s := newOpenStory(t, func(c *resolve.Config) { c.OnlySource = false }, ownedBy(3, 8))
+	for _, account := range []byte{1, 3} {
+		s.replaceOn(witness, account, account, 7)
+		require.Empty(t, s.ends(s.confirming(witness, ownedBy(account, 7))))
+	}
+	s.requireOwner(1, 7, 1)
+	s.requireOwner(3, 8, 3, 7)
 }
 
 func TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys(t *testing.T) {

@@ -47,6 +47,7 @@ type Config struct {
 	Inherits   bool         // it is closed until its owner has sent the keys that its accounts inherit
 	Owner      app.Account  // who may send such keys, or zero if nobody may
 	Witness    wire.ChainID // on whose word it takes such keys once it is open, or 0
+	OnlySource bool         // keys in the genesis data can have come from no other chain
 	Shared     wire.Rules   // that all chains have, if those are older than App's; or else zero
 	Limits     Limits
 	KeyCap     KeyCap

@@ -29,6 +29,18 @@ func Witness(n *wire.Network, chain wire.ChainID) (witness wire.ChainID) {
 	return witness
 }
 
+// OnlySource reports whether keys in a chain's genesis data can have come only from its Witness. Release 0.5.0 took them from any
+// earlier chain that has keys, and did not record which.
+func OnlySource(n *wire.Network, chain wire.ChainID) bool {
+	witness := Witness(n, chain)
+	for id := wire.ChainID(1); witness != 0 && id < chain; id++ {
+		if id != witness && !n.RunsEVM(id) {
+			return false
+		}
+	}
+	return witness != 0
+}
+
 // HeirsOf is authority.Entry's Heirs, by the grants that the older chain lists.
 func HeirsOf(account app.Account, grants []app.Grant) authority.Heirs {
 	var entry authority.Entry

@@ -117,7 +117,7 @@ func (b *bequest) mend() error {
 	if err != nil {
 		return err
 	}
-	// A first key that owns its account again is news only where the genesis data has named others.
+	// A first key alone can be news only where the genesis data has named others.
 	heirs = slices.DeleteFunc(heirs, func(h authority.Heirs) bool { return h.AreFirstKey() && !seeded[h.Account] })
 	if b.listed = len(heirs); b.listed == 0 {
 		return nil

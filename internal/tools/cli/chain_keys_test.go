@@ -165,7 +165,8 @@ func (f *founder) registerWithKeys(chain, owner string, accounts ...string) {
 	f.run(0, "chain submit old.change")
 }
 
-func TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt(t *testing.T) {
+// The network has two older chains, and the registry does not say from which the genesis data has its keys.
+func TestKeysOfTheGenesisDataGiveNoWayToAChainThatMayNotBeTheirSource(t *testing.T) {
 	f := newFounder(t)
 	f.run(0, "keys new second")
 	f.run(0, "keys new third")
@@ -180,8 +181,8 @@ func TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt(t *testing.T) {
 	f.run(0, "account replace dana --account carol --from second --chains old")
 
 	f.run(exitBadInput, "chain inherit old --keys-from cards", "only from payments")
-	f.run(0, "chain inherit old", "taken their keys from payments: 3.", "had on old: 1.")
-	for name, owner := range map[string]string{"alice": "third", "bob": "bob", "carol": "dana", "dana": "second", "operator": "second"} {
+	f.run(0, "chain inherit old", "taken their keys from payments: 1.", "had on old: 3.")
+	for name, owner := range map[string]string{"alice": "second", "bob": "second", "carol": "dana", "dana": "second", "operator": "second"} {
 		require.Equal(t, []string{"owner " + owner}, f.keysOn("old", name), name)
 	}
 }
