@@ -140,9 +140,9 @@ func (a bundlesAPI) prepare(ctx context.Context, draft client.Draft) (s *client.
 	if err != nil {
 		return nil, nil, err
 	}
-	err = a.dryRuns.runOf(ctx, c.Network(), given, func() (err error) {
+	err = a.dryRuns.runOf(ctx, c.Network(), given, func() (_ *client.DryRun, err error) {
 		s, run, err = c.Prepare(ctx, draft)
-		return err
+		return run, err
 	})
 	return s, run, err
 }

@@ -20,7 +20,7 @@ type dryRuns struct {
 
 func newDryRuns() *dryRuns { return &dryRuns{turns.NewDryRuns[jsonrpc.Caller]()} }
 
-func (d *dryRuns) run(ctx context.Context, cost turns.Cost, work func() error) error {
+func (d *dryRuns) run(ctx context.Context, cost turns.Cost, work func() (used uint64, _ error)) error {
 	err := d.turns.Run(ctx, jsonrpc.CallerOf(ctx), cost, work)
 	if err != nil && errors.Is(err, ctx.Err()) {
 		return jsonrpc.ErrBusy
@@ -30,11 +30,11 @@ func (d *dryRuns) run(ctx context.Context, cost turns.Cost, work func() error) e
 
 func routeOf(chains ...wire.ChainID) string { return fmt.Sprint(slices.Sorted(slices.Values(chains))) }
 
-// costOf is that of a submission's dry run, in which even a lone transaction pays nothing.
-func costOf(n *client.Network, submission *client.Submission) (cost turns.Cost, _ error) {
+// costOf is that of a submission's dry run, in which even a lone transaction pays nothing. It also returns the legs' chains.
+func costOf(n *client.Network, submission *client.Submission) (cost turns.Cost, _ []wire.ChainID, _ error) {
 	var s wire.Submission
 	if err := codec.Decode(submission.Bytes(), &s); err != nil {
-		return cost, err
+		return cost, nil, err
 	}
 	chains := make([]wire.ChainID, len(s.Legs))
 	for i := range s.Legs {
@@ -42,14 +42,17 @@ func costOf(n *client.Network, submission *client.Submission) (cost turns.Cost, 
 		cost.Gas = max(cost.Gas, n.UnpaidGas(chains[i], &s.Legs[i], true))
 	}
 	cost.Route = routeOf(chains...)
-	return cost, nil
+	return cost, chains, nil
 }
 
 // runOf does work that is a dry run of a submission.
-func (d *dryRuns) runOf(ctx context.Context, n *client.Network, s *client.Submission, work func() error) error {
-	cost, err := costOf(n, s)
+func (d *dryRuns) runOf(ctx context.Context, n *client.Network, s *client.Submission, work func() (*client.DryRun, error)) error {
+	cost, chains, err := costOf(n, s)
 	if err != nil {
 		return err
 	}
-	return d.run(ctx, cost, work)
+	return d.run(ctx, cost, func() (uint64, error) {
+		run, err := work()
+		return turns.Used(n, chains, run), err
+	})
 }

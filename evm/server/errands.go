@@ -61,9 +61,9 @@ type errandView struct {
 // GetErrand tells what has become of one of this chain's errands, or gives null. It asks the network, so it waits as dry runs do.
 func (a bundlesAPI) GetErrand(ctx context.Context, id common.Hash) (*errandView, error) {
 	var e *client.Errand
-	err := a.dryRuns.run(ctx, turns.Cost{Route: routeOf(a.chain.id)}, func() (err error) {
+	err := a.dryRuns.run(ctx, turns.Cost{Route: routeOf(a.chain.id)}, func() (_ uint64, err error) {
 		e, err = a.chain.client.Errand(ctx, a.chain.name, client.Hash(id))
-		return err
+		return 0, err
 	})
 	if client.CodeOf(err) == client.CodeNotFound {
 		return nil, nil //nolint:nilnil // which is null

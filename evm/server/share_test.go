@@ -69,11 +69,11 @@ type stuckAPI struct {
 }
 
 func (a stuckAPI) Prepare(ctx context.Context, chains []string) (bool, error) {
-	return true, a.dryRuns.run(ctx, turns.Cost{Route: fmt.Sprint(chains)}, func() error {
+	return true, a.dryRuns.run(ctx, turns.Cost{Route: fmt.Sprint(chains)}, func() (uint64, error) {
 		if slices.Contains(chains, "stuck") {
 			<-ctx.Done()
 		}
-		return nil
+		return 0, nil
 	})
 }
 

@@ -56,9 +56,9 @@ func (c *chain) submitBundle(ctx context.Context, d *dryRuns, s *client.Submissi
 		return c.client.Submit(ctx, s)
 	}
 	var run *client.DryRun
-	if err := d.runOf(ctx, c.client.Network(), s, func() (err error) {
+	if err := d.runOf(ctx, c.client.Network(), s, func() (_ *client.DryRun, err error) {
 		run, err = c.client.Try(ctx, s)
-		return err
+		return run, err
 	}); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@
 - Turns by party alone. A party costs one transaction, so runs also queue by size.
 - Fair queueing by virtual finishing times. On paper, a newcomer still waited for a third of 400 large runs, unless the whole fluid model is kept. Queues by size need only a semaphore for each key.
 - One bound over all routes that is held to the end. A stopped chain would fill it, so those places are leased for 250 ms.
-- Learning each caller's cost from its last runs. It could alternate cheap runs with large bursts.
+- Learning each caller's cost from its last runs. It could alternate cheap runs with large bursts. [A bounded form](far-couriers-let-sound-errands-lapse.md) proved necessary.
 
 **Wrong guess.** At first an attempt held its route's place while it waited for its dry run. Three parties could then fill the route.
 

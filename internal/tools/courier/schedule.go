@@ -44,7 +44,7 @@ func newSchedule() *schedule {
 // effort is the work on one errand.
 type effort interface {
 	cost() turns.Cost // of its next dry run
-	dryRun(context.Context) error
+	dryRun(context.Context) (used uint64, _ error)
 	submit(context.Context) error
 	failed(error)
 }
@@ -69,7 +69,7 @@ func (s *schedule) attempt(ctx context.Context, party string, e effort) error {
 	if err != nil {
 		return err
 	}
-	if err = s.dryRuns.Run(ctx, party, cost, func() error { return e.dryRun(ctx) }); err == nil {
+	if err = s.dryRuns.Run(ctx, party, cost, func() (uint64, error) { return e.dryRun(ctx) }); err == nil {
 		err = s.byRoute.Run(ctx, cost.Route, 1, func() error { return e.submit(ctx) })
 	}
 	if err != nil && ctx.Err() == nil {

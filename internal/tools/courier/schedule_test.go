@@ -48,15 +48,15 @@ func (c *chore) cost() turns.Cost             { return turns.Cost{Gas: c.gas} }
 func (c *chore) failed(error)                 {}
 func (c *chore) submit(context.Context) error { c.credit(c.cost()); return nil }
 
-func (c *chore) dryRun(context.Context) error {
+func (c *chore) dryRun(context.Context) (uint64, error) {
 	c.runs.Add(1)
 	c.executor <- struct{}{}
 	time.Sleep(time.Duration(c.gas) * 10 * time.Nanosecond)
 	<-c.executor
 	if c.failures--; c.failures >= 0 {
-		return errors.New("it fails")
+		return c.gas, errors.New("it fails")
 	}
-	return nil
+	return c.gas, nil
 }
 
 func (s *scene) carry(party string, gas uint64, failures int) time.Duration {

@@ -14,9 +14,6 @@ import (
 	"harborline.example/harborline/internal/tools/turns"
 )
 
-// fuelPerGas is about how much of a Go chain's fuel takes as long as one gas.
-const fuelPerGas = 4
-
 // task is the effort to carry one errand.
 type task struct {
 	Attempt
@@ -45,15 +42,15 @@ func (t *task) statedCost() turns.Cost {
 
 func (t *task) cost() turns.Cost {
 	cost := t.statedCost()
-	cost.Gas = max(cost.Gas, uint64(t.fuel/fuelPerGas))
+	cost.Gas = max(cost.Gas, uint64(t.fuel/turns.FuelPerGas))
 	return cost
 }
 
-func (t *task) dryRun(ctx context.Context) (err error) {
+func (t *task) dryRun(ctx context.Context) (used uint64, err error) {
 	c := t.courier
 	if c.Passes != nil {
 		if t.Passes, err = c.Passes(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if t.signer = c.Signer; t.signer == nil {
@@ -63,15 +60,16 @@ func (t *task) dryRun(ctx context.Context) (err error) {
 	t.Signer = t.signer.Account
 	var run *client.DryRun
 	if t.bundle, run, err = t.Prepare(ctx, c.Client); run == nil {
-		return err
+		return 0, err
 	}
 	for _, leg := range run.Legs {
 		t.fuel = max(t.fuel, leg.Fuel)
 	}
+	used = turns.Used(c.Client.Network(), t.Chains(), run)
 	if run.Legs[slices.Index(t.Chains(), t.Home)].Code == app.ErrNoErrand.Code { // only the home is believed about that
-		return nil
+		return used, nil
 	}
-	return err
+	return used, err
 }
 
 func (t *task) submit(ctx context.Context) (err error) {
