@@ -163,6 +163,7 @@ type fakeGateway struct {
 	lookup      *signedOutcome
 	outcomeOf   func(id string, chain wire.ChainID) *signedOutcome // takes its place
 	openAt      *pb.Place                                          // is what Lookup says instead
+	downChain   string                                             // answers no Lookup
 	fetched     *pb.FetchResponse
 	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
 	logDelay    time.Duration
@@ -300,6 +301,9 @@ func (g *fakeGateway) Lookup(ctx context.Context, req *pb.LookupRequest) (*pb.Lo
 		return g.log.lookup(req), nil
 	} else if err := g.refusal(); err != nil {
 		return nil, err
+	} else if g.downChain != "" && req.GetChain() == g.downChain {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	} else if g.openAt != nil {
 		return &pb.LookupResponse{Progress: &pb.Progress{Place: g.openAt}}, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/harborline/internal/base/codec"
@@ -233,8 +234,8 @@ func (c *Client) checkClaim(claimed *sending, l *link, place Place) {
 		var err error
 		if l != nil {
 			saved, err = c.verifier.isSaved(ctx, l, claimed.ID, chains, place)
-		} else { // one chain's word proves nothing of another
-			saved = !slices.ContainsFunc(chains, func(chain ChainID) bool { return c.seek(ctx, claimed.ID, chain) != nil || ctx.Err() != nil })
+		} else {
+			saved = c.seekOnEach(ctx, claimed, chains)
 		}
 		d := c.dispatcher
 		now := d.lock()
@@ -244,11 +245,35 @@ func (c *Client) checkClaim(claimed *sending, l *link, place Place) {
 			return
 		}
 		d.book.Prove(claimed, saved)
-		if r := claimed.Owner.request; r != nil && r.behind {
-			d.schedule(r, now)
-		}
-		d.wakeHeads(claimed, now)
+		d.wakeAfterProof(claimed, now)
 	})
+}
+
+// seekOnEach reports whether all chains have placed a stored call. The book gets each answer as it comes, so that a chain which is down
+// holds up no line on another.
+func (c *Client) seekOnEach(ctx context.Context, stored *sending, chains []ChainID) bool {
+	var asked sync.WaitGroup
+	all := true
+	for _, chain := range chains {
+		asked.Go(func() {
+			placed := c.seek(ctx, stored.ID, chain) == nil && ctx.Err() == nil
+			d := c.dispatcher
+			now := d.lock()
+			defer d.unlock()
+			all = all && placed
+			d.book.ProveOn(stored, chain, placed)
+			d.wakeAfterProof(stored, now)
+		})
+	}
+	asked.Wait()
+	return all
+}
+
+func (d *dispatcher) wakeAfterProof(c *sending, now time.Duration) {
+	if r := c.Owner.request; r != nil && r.behind {
+		d.schedule(r, now)
+	}
+	d.wakeHeads(c, now)
 }
 
 // endCall tells the book of a request's end. It returns the request's error, which says so if the call can run after later ones.

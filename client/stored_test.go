@@ -107,6 +107,46 @@ func TestARestartedProgramPaysOnAfterAResendThatTimesOut(t *testing.T) {
 	}
 }
 
+func TestAStoredBundleHoldsUpNoLineWhileItsOtherChainIsDown(t *testing.T) {
+	for _, down := range []wire.ChainID{1, 2} {
+		for _, arrived := range []bool{true, false} {
+			run(t, fmt.Sprint(down, arrived), func(t *testing.T) {
+				q := newOutbox(t)
+				build := func(chains ...wire.ChainID) *client.Submission {
+					var d client.Draft
+					for _, chain := range chains {
+						d.Legs = append(d.Legs, client.Leg{Chain: fmt.Sprint("chain-", chain), Method: "call", Signer: q.key.Public()})
+					}
+					s, err := client.Build(network, d)
+					require.NoError(t, err)
+					require.NoError(t, s.Sign(q.key))
+					return s
+				}
+				bundle, up := build(1, 2), 3-down
+				stored := bundle.Bytes()
+				if arrived {
+					mustCommit(t, q.client, bundle)
+					for range 20 {
+						q.sendBuilt(q.client, build(up))
+					}
+					q.open.Wait()
+				}
+				q.gateway.downChain = fmt.Sprint("chain-", down)
+				q.restart()
+				require.Error(t, q.timeOut(parsed(t, stored), false))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				outcome, err := q.client.Submit(ctx, build(up))
+				require.NoError(t, err)
+				require.True(t, outcome.Committed())
+				if !arrived {
+					require.False(t, q.places(bodyOf(t, bundle)), "it ran after a later call")
+				}
+			})
+		}
+	}
+}
+
 func TestStoredBytesThatWereLostCostOneAbortAtMostAndStayOut(t *testing.T) {
 	for _, way := range []string{"plain", "stored", "agent", "prompt"} {
 		run(t, way, func(t *testing.T) {

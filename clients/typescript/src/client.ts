@@ -85,7 +85,7 @@ export class Client {
     if (options.gateways?.length === 0) throw new HarborlineError("malformed", "a client needs a gateway");
     checkApiKey(options.apiKey);
     this.#caller = new Caller(network, options);
-    this.#sender = new Sender(network, !options.transport, (id, chains) => this.#inquiries.isPlaced(id, chains));
+    this.#sender = new Sender(network, !options.transport, (id, chain) => this.#inquiries.isPlaced(id, chain));
     this.#takebacks = new Takebacks(network, (chain, wanted) => this.history(chain, wanted));
     this.#endings = new Endings(this.#caller, this.#takebacks);
     this.#inquiries = new Inquiries(this.#caller, this.#endings);

@@ -10,9 +10,23 @@ import type { Submission } from "./submission.js";
 
 const maxAtOnce = 32;
 
-export class Inquiries {
+class Turns {
   #running = 0;
   readonly #waiting: (() => void)[] = [];
+
+  async begin(): Promise<void> {
+    if (this.#running++ >= maxAtOnce) await new Promise<void>((resolve) => this.#waiting.push(resolve));
+  }
+
+  end(): void {
+    this.#running--;
+    this.#waiting.shift()?.();
+  }
+}
+
+export class Inquiries {
+  readonly #turns = new Turns();
+  readonly #turnsOn = new Map<string, Turns>();
 
   constructor(
     private readonly caller: Caller,
@@ -21,31 +35,23 @@ export class Inquiries {
 
   /** Asks first the chain on which it was passed, and its others if that one cannot answer. It gives no error if the id has a place. */
   async make({ id, chains }: Submission, first: string, signal: AbortSignal): Promise<HarborlineError | undefined> {
-    await this.#begin();
+    await this.#turns.begin();
     let error = await this.#seek(id, first, signal);
     for (const chain of chains) {
       if (error?.chain && error.code !== "not_found" && chain !== first) error = await this.#seek(id, chain, signal);
     }
-    this.#end();
+    this.#turns.end();
     return error;
   }
 
-  /** Asks each chain, since one chain's word proves nothing of another. */
-  async isPlaced(id: string, chains: readonly string[]): Promise<boolean> {
-    await this.#begin();
-    let error: HarborlineError | undefined;
-    for (const chain of chains) error ??= await this.#seek(id, chain, undefined);
-    this.#end();
+  /** Each chain has its own turns, so that one which is down holds up no lookup on another. */
+  async isPlaced(id: string, chain: string): Promise<boolean> {
+    const turns = this.#turnsOn.get(chain) ?? new Turns();
+    this.#turnsOn.set(chain, turns);
+    await turns.begin();
+    const error = await this.#seek(id, chain, undefined);
+    turns.end();
     return !error;
-  }
-
-  async #begin(): Promise<void> {
-    if (this.#running++ >= maxAtOnce) await new Promise<void>((resolve) => this.#waiting.push(resolve));
-  }
-
-  #end(): void {
-    this.#running--;
-    this.#waiting.shift()?.();
   }
 
   /** Its not_found is the word of all sound gateways, and waits for no other. */

@@ -59,8 +59,8 @@ export class Sender {
     readonly network: Network,
     /** Its gateways get its calls in the order of sending. A transport of the program's makes a call for each, and those race. */
     readonly keepsLines: boolean,
-    /** Reports whether each of some chains proves that it has placed an id. */
-    readonly isPlaced: (id: string, chains: readonly string[]) => Promise<boolean> = () => Promise.resolve(false),
+    /** Reports whether a chain proves that it has placed an id. */
+    readonly isPlaced: (id: string, chain: string) => Promise<boolean> = () => Promise.resolve(false),
   ) {}
 
   nextPosition(): Position {

@@ -60,7 +60,7 @@ export class Sending {
 
   /** It must not hold the submission, since an abandoned call keeps it. */
   #lookup(): Check | undefined {
-    return this.call.isStored ? this.sender.isPlaced.bind(undefined, this.call.id, this.chains) : undefined;
+    return this.call.isStored ? seekOnEach.bind(undefined, this.sender, this.call) : undefined;
   }
 
   get header(): Readonly<Header> {
@@ -289,9 +289,27 @@ function checkClaim(sender: Sender, call: BookedCall): void {
   void answer?.then((isSaved) => {
     // A check that an attempt has begun ends with that, so its no is none of the log's.
     if (isSaved || isAbandoned || (isUnsent && call.isUnsent)) sender.book.prove(call, isSaved);
-    owner.turn?.member.nudge();
-    wakeHeads(sender, call);
+    wakeAfterProof(sender, call);
   });
+}
+
+/**
+ * Reports whether all chains have placed a stored call. The book gets each answer as it comes, so that a chain which is down holds up
+ * no line on another.
+ */
+async function seekOnEach(sender: Sender, call: BookedCall): Promise<boolean> {
+  const answers = call.legs.map(async (leg) => {
+    const isPlaced = await sender.isPlaced(call.id, leg.chain);
+    sender.book.proveOn(leg, isPlaced);
+    wakeAfterProof(sender, call);
+    return isPlaced;
+  });
+  return (await Promise.all(answers)).every(Boolean);
+}
+
+function wakeAfterProof(sender: Sender, call: BookedCall): void {
+  call.owner.turn?.member.nudge();
+  wakeHeads(sender, call);
 }
 
 /** Has the first of each of a call's queues ask the book again. */

@@ -27,6 +27,8 @@ import { refusing } from "./support.js";
 import { simulateTime, sleep } from "./time.js";
 
 interface Gateway {
+  /** Answers no lookup. */
+  downChain?: string;
   /** Returns the code with which to refuse a submission, or "swallow". Otherwise it is saved. */
   treat?: (chains: number[], header: wire.Header) => string | undefined;
   /** The chain that its refusals name. */
@@ -118,9 +120,9 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
   };
   t.mock.method(platform, "connect", connect);
   t.mock.method(platform, "fetch", () => Promise.reject(new Error("it takes no calls")));
-  t.mock.method(Endings.prototype, "ask", async (attempt: Attempt, id: string) => {
+  t.mock.method(Endings.prototype, "ask", async (attempt: Attempt, id: string, [chain = ""]: readonly string[]) => {
     const gateway = gatewayAt(attempt.gateway.url);
-    while (gateway.frozen && !attempt.isOver) await sleep(10);
+    while ((gateway.frozen || gateway.downChain === chain) && !attempt.isOver) await sleep(10);
     const isPlaced = !gateway.denies && (saved.has(id) || overtaken.has(id));
     throw new HarborlineError(isPlaced ? "pending" : "not_found", "so the chain says");
   });
@@ -1087,6 +1089,23 @@ for (const way of ["plain", "stored"]) {
     assert.ok(s.place(await s.send(first)));
     assert.ok(s.place(await s.send(second)));
   });
+}
+
+for (const down of [1, 2]) {
+  for (const hasArrived of [true, false]) {
+    test(`a ${hasArrived ? "saved" : "lost"} stored bundle holds up no other line while chain ${down} is down`, async (t) => {
+      const { key, send, place } = hoarded(t, { ...swallows, downChain: `chain-${down}` });
+      const build = (...chains: number[]) =>
+        Submission.build(fake.network, { legs: chains.map((chain) => legOf(key, chain)) });
+      const bundle = inForeignLane(build(1, 2), key, 1n);
+      if (hasArrived) place(bundle);
+      await send(Submission.parse(fake.network, bundle));
+      const payment = await send(build(3 - down).sign(key));
+      assert.ok(payment.length > 0, "it is held up");
+      assert.equal(decode(wire.submission, payment).legs[0]?.lane === 1n, !hasArrived);
+      assert.deepEqual([place(payment), place(bundle)], [true, hasArrived]);
+    });
+  }
 }
 
 test("stored bytes that have committed are sent, though they cannot follow a call that was given up", async (t) => {

@@ -130,6 +130,21 @@ func (b *Book[C, Q]) Prove(c *Call[C, Q], saved bool) {
 	}
 }
 
+// ProveOn takes one chain's word on a Stored call, which is all that the line on that chain needs. A chain places an id only once, but
+// its word proves nothing of another. Prove follows when all have answered.
+func (b *Book[C, Q]) ProveOn(c *Call[C, Q], chain wire.ChainID, placed bool) {
+	if placed {
+		b.settle(c.ID, func(leg *Leg[C, Q]) bool { return leg.Chain == chain })
+		return
+	}
+	for i := range c.Legs {
+		if leg := &c.Legs[i]; leg.Chain == chain && leg.open && leg.isInDoubt() {
+			leg.line.stored--
+			leg.absent = true
+		}
+	}
+}
+
 // Abandon ends a call without an outcome, after a gateway may have got its bytes. A decline is such an end.
 func (b *Book[C, Q]) Abandon(c *Call[C, Q]) {
 	if !c.Ordered() || c.state == Ended {
@@ -216,10 +231,16 @@ func (b *Book[C, Q]) spendRepeats(c *Call[C, Q]) {
 
 // Settle is for an id that is in the log or has expired. None of its calls can run late, whatever their positions.
 func (b *Book[C, Q]) Settle(id wire.ID) {
+	b.settle(id, func(*Leg[C, Q]) bool { return true })
+}
+
+func (b *Book[C, Q]) settle(id wire.ID, applies func(*Leg[C, Q]) bool) {
 	for c := b.byID[id]; c != nil; c = c.twin {
 		for i := range c.Legs {
-			c.Legs[i].Way = Unordered
-			b.release(&c.Legs[i])
+			if leg := &c.Legs[i]; applies(leg) {
+				leg.Way = Unordered
+				b.release(leg)
+			}
 		}
 		b.endIfHarmless(c)
 	}

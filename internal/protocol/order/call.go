@@ -94,6 +94,8 @@ type Leg[C, Q any] struct {
 	stranded bool
 	// spent says that it repeats a sending that can no longer run late, and that the Book has forgotten while it waited.
 	spent bool
+	// absent says that its chain was asked for its abandoned call, and has not shown it.
+	absent bool
 }
 
 // Call returns the call of a leg that has joined.

@@ -89,7 +89,7 @@ func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 	if leg.call.state.claimed() {
 		l.claimed++
 	}
-	if leg.call.isInDoubt() {
+	if leg.isInDoubt() {
 		l.stored++
 	}
 }
@@ -105,12 +105,14 @@ func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
 	if leg.call.state.claimed() {
 		l.claimed--
 	}
-	if leg.call.isInDoubt() {
+	if leg.isInDoubt() {
 		l.stored--
 	}
 }
 
 func (c *Call[C, Q]) isInDoubt() bool { return c.Stored && c.state == AbandonedClaimed }
+
+func (l *Leg[C, Q]) isInDoubt() bool { return l.call.isInDoubt() && !l.absent }
 
 // turnTo changes the line's lane as a leg leaves. Those behind it keep what the line forgets of the old one.
 func (l *Line[C, Q]) turnTo(leaving *Leg[C, Q]) {

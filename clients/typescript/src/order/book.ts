@@ -173,6 +173,19 @@ export class Book<C, Q> {
     }
   }
 
+  /**
+   * Takes one chain's word on a stored call, which is all that the line of that leg needs. A chain places an id only once, but its
+   * word proves nothing of another. Then comes prove, when all have answered.
+   */
+  proveOn(leg: Leg<C, Q>, isPlaced: boolean): void {
+    if (isPlaced) {
+      this.settle(leg.call.id, ({ chain }) => chain === leg.chain);
+    } else if (leg.line && leg.isOpen && leg.isInDoubt) {
+      leg.line.stored--;
+      leg.isAbsent = true;
+    }
+  }
+
   /** Ends a call without an outcome, after a gateway may have got its bytes. A decline is such an end. */
   abandon(call: Call<C, Q>): void {
     if (!call.isOrdered || call.state === "ended") {
@@ -231,9 +244,10 @@ export class Book<C, Q> {
   }
 
   /** Is for an id that is in the log or has expired. None of its calls can run late, whatever their positions. */
-  settle(id: string): void {
+  settle(id: string, applies: (leg: Leg<C, Q>) => boolean = () => true): void {
     for (let call = this.#byId.get(id); call; call = call.twin) {
       for (const leg of call.legs) {
+        if (!applies(leg)) continue;
         leg.way = "unordered";
         this.#release(leg);
       }

@@ -113,6 +113,8 @@ export class Leg<C, Q> implements Part {
   isStranded = false;
   /** It repeats a sending that can no longer run late, and that the Book has forgotten while it waited. */
   isSpent = false;
+  /** Its chain was asked for its abandoned call, and has not shown it. */
+  isAbsent = false;
 
   constructor(
     readonly call: Call<C, Q>,
@@ -124,6 +126,10 @@ export class Leg<C, Q> implements Part {
     this.way = part.way;
     this.at = part.at;
     this.passed = part.passed ?? false;
+  }
+
+  get isInDoubt(): boolean {
+    return this.call.isInDoubt && !this.isAbsent;
   }
 
   /** The leg just before a queued one in its queue. */

@@ -64,7 +64,7 @@ export class Line<C, Q> {
   count(leg: Leg<C, Q>): void {
     this.tallyOf(leg).add(leg.at, leg.call.life.expiry);
     if (leg.call.isClaimed) this.claimed++;
-    if (leg.call.isInDoubt) this.stored++;
+    if (leg.isInDoubt) this.stored++;
   }
 
   uncount(leg: Leg<C, Q>): void {
@@ -72,7 +72,7 @@ export class Line<C, Q> {
     if (--tally.count === 0) tally.clear();
     else if (rankOf(leg.at) === tally.top || leg.call.life.expiry === tally.expiry) this.isStale = true;
     if (leg.call.isClaimed) this.claimed--;
-    if (leg.call.isInDoubt) this.stored--;
+    if (leg.isInDoubt) this.stored--;
   }
 
   /** Changes its lane as a leg leaves. Those behind that keep what the line forgets of the old one. */
