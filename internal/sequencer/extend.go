@@ -16,12 +16,15 @@ import (
 
 // Extend gives the data of a sequencer that is not running the slots that its archive has past their end, and returns
 // the number of those segments. They come to the disk.
-func Extend(cfg node.Config) (int, error) {
+func Extend(cfg node.Config) (int, error) { return ExtendNoting(cfg, nil) }
+
+// ExtendNoting is Extend that names the segments whose later pieces it leaves out, since the archive has lost an earlier one.
+func ExtendNoting(cfg node.Config, hole func(segment string)) (int, error) {
 	if err := ensureJournal(cfg); err != nil {
 		return 0, err
 	}
 	unordered := false
-	count, err := disklog.Extend(cfg, slotsDir, disklog.Extension{Fetch: true, Unordered: func() { unordered = true }})
+	count, err := disklog.Extend(cfg, slotsDir, disklog.Extension{Fetch: true, Hole: hole, Unordered: func() { unordered = true }})
 	if count == 0 {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
 	"maps"
@@ -153,4 +154,59 @@ func TestARestoreRefusesArchivedSlotsOfRulesThatItsProgramLacks(t *testing.T) {
 	require.ErrorIs(t, err, wire.ErrNewerRules)
 	victim.Wipe()
 	require.NoError(t, c.extend(victim))
+}
+
+// filesIn returns the names in one folder of an archive, in the order of their numbers.
+func filesIn(a countingArchive, folder string) []string {
+	names := slices.SortedFunc(maps.Keys(a.Files), func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, folder) })
+}
+
+func TestALostEarlyCopyIsMadeAgain(t *testing.T) {
+	for name, loss := range map[string]struct {
+		segmentBytes, file, left int
+		folder                   string
+	}{
+		"the first piece": {0, 0, 0, "slots-pieces/"},
+		"a later piece":   {0, 1, 0, "slots-pieces/"},
+		"a short piece":   {0, 1, 100, "slots-pieces/"},
+		"a segment":       {100 << 10, 0, 0, "slots/0"},
+		"a short segment": {100 << 10, 0, 100, "slots/0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, victim, archive := keeping(t, loss.segmentBytes, 128)
+			end := c.passRanges(4)
+			c.gateway.sending = false
+			lost := filesIn(archive, loss.folder)[loss.file]
+			if archive.Files[lost] = archive.Files[lost][:loss.left]; loss.left == 0 {
+				delete(archive.Files, lost)
+			}
+			if loss.segmentBytes > 0 { // its pieces have expired
+				maps.DeleteFunc(archive.Files, func(name string, _ []byte) bool { return strings.HasPrefix(name, "slots-pieces/0000000001") })
+			}
+			c.Run(90 * time.Second)
+			c.requireRestoredTo(end, victim, nil)
+		})
+	}
+}
+
+func TestARestoreNamesAHoleAmongThePieces(t *testing.T) {
+	c, victim, archive := keeping(t, 0, 128)
+	c.passRanges(4)
+	kill(c.sequencers...)
+	holes := func() (found []string) {
+		victim.Wipe()
+		cfg := node.Config{Self: victim.ID, Network: c.Network.Clone(), FS: victim.Disk.FS, Dir: sim.Dir, Archiving: victim.Archiving}
+		_, err := sequencer.ExtendNoting(cfg, func(segment string) { found = append(found, segment) })
+		require.NoError(t, err)
+		return found
+	}
+	require.Empty(t, holes())
+	pieces := filesIn(archive, "slots-pieces/")
+	for _, lost := range []int{1, 0} {
+		delete(archive.Files, pieces[lost])
+		found := holes()
+		require.Len(t, found, 1)
+		require.Contains(t, pieces[lost], found[0])
+	}
 }

@@ -67,7 +67,7 @@ func OpenArchived(cfg node.Config, name string, opts Options) (*Log, error) {
 
 // NewArchiver starts one, which does nothing if the log has no archive.
 func NewArchiver(cfg node.Config, log *Log, room *Room, owner Owner) *Archiver {
-	a := &Archiver{cfg: cfg, log: log, room: room, owner: owner, copies: copies{sealed: map[Segment]bool{}}}
+	a := &Archiver{cfg: cfg, log: log, room: room, owner: owner, copies: copies{sealed: map[Segment]bool{}, checked: cfg.Now()}}
 	if log.segments.archive == nil {
 		return a
 	}

@@ -87,7 +87,7 @@ func ReadLastArchived(cfg node.Config, name string, read func(*Log) error) error
 		return ok && n.era != opts.eras.present()
 	}
 	files = slices.DeleteFunc(files, ofOtherEra)
-	if files, err = s.withPieces(files, highestOf(files)); err != nil {
+	if files, err = s.withPieces(files, highestOf(files), nil); err != nil {
 		return err
 	}
 	found := s.likeliest(slices.DeleteFunc(files, ofOtherEra))
@@ -109,6 +109,8 @@ type Extension struct {
 	Seal bool
 	// Unordered is called if Fetch takes files of several disks, and nothing says which disk came last.
 	Unordered func()
+	// Hole is called with the name of each segment of which Fetch leaves pieces out, since the archive has lost an earlier one.
+	Hole func(segment string)
 	// Before is called ahead of the first change.
 	Before func() error
 }
@@ -166,7 +168,7 @@ func (s *segments) later(how Extension, damaged *reported) (map[Segment]Twin, er
 	}
 	last, hollow := Segment(s.newest.Load()), s.refuseHollow(files, damaged)
 	if how.Fetch {
-		if files, err = s.withPieces(files, last); err != nil {
+		if files, err = s.withPieces(files, last, how.Hole); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"harborline.example/harborline/internal/core/node"
 )
 
 // A segment may stay on the disk for weeks, and a restore has only the archive. So a log with Options.Copied puts each sealed
@@ -11,9 +13,10 @@ import (
 
 // copies is what an Archiver knows of them.
 type copies struct {
-	sealed map[Segment]bool // on the disk, and in the archive too
-	wanted Position         // the open segment should be there up to here
-	last   segmentPiece     // that the archive has taken
+	sealed  map[Segment]bool // on the disk, and in the archive too
+	wanted  Position         // the open segment should be there up to here
+	last    segmentPiece     // that the archive has taken
+	checked time.Time        // when the archive's lists were last compared with these
 
 	busy      bool
 	failed    Segment // as for moves
@@ -46,6 +49,9 @@ func (a *Archiver) startCopy() {
 	}
 	due := a.uncopied()
 	if len(due) == 0 {
+		if a.checkDue() {
+			a.checkCopies()
+		}
 		return
 	}
 	segment := due[(slices.Index(due, c.failed)+1)%len(due)]
@@ -117,16 +123,60 @@ func (a *Archiver) finishCopy(segment Segment, err error) {
 	a.log.segments.archive.failures.WithLabelValues("move").Inc()
 }
 
+// checkCopies compares the copies with the archive's lists, and forgets those that are missing or short, so that they are made again.
+// A list that fails says nothing. One that is late costs a spare piece at most.
+func (a *Archiver) checkCopies() {
+	c, files := &a.copies, a.log.segments
+	sealed, last, open := slices.Sorted(maps.Keys(c.sealed)), c.last, a.log.End().Segment()
+	var lost []Segment
+	c.busy = true
+	a.cfg.Work(func() {
+		var list []node.ArchivedFile
+		var err error
+		for i, segment := range sealed {
+			if i == 0 || listOf(segment) != listOf(sealed[i-1]) {
+				list, err = files.archive.List(files.prefixOf(segment))
+			}
+			if err == nil && files.has(segment) && !files.namesCopy(list, segment) {
+				lost = append(lost, segment)
+			}
+		}
+		if last.segment == open {
+			last = files.lastJoined(last)
+		}
+	}, func() {
+		if len(lost) > 0 || last != c.last {
+			a.cfg.Log.Warn("the archive lacks copies of slots that are on the disk; copying them again", "segments", lost, "pieces", last != c.last)
+		}
+		for _, segment := range lost {
+			delete(c.sealed, segment)
+		}
+		c.busy, c.last, c.checked = false, last, a.cfg.Now()
+		a.startCopy()
+	})
+}
+
+// checkDue keeps the pace of the scrub's lists.
+func (a *Archiver) checkDue() bool {
+	pause := day / time.Duration(max(a.scrub.budget.daily/(2*listBytes), 1))
+	return a.cfg.Now().Sub(a.copies.checked) >= max(pause, stepEvery)
+}
+
 // hasCopy reports whether the archive lists a file as long as a segment on the disk. It spares each start reading them all back.
 func (s *segments) hasCopy(segment Segment) bool {
+	files, _ := s.listedWith(s.copyOf(segment, identity{}).name[:len(s.prefixOf(segment))+listDigits])
+	return s.namesCopy(files, segment)
+}
+
+func (s *segments) namesCopy(files []node.ArchivedFile, segment Segment) bool {
 	own := segmentName{segment, s.identityOf(segment)}
 	size, err := s.fileSize(own)
-	files, _ := s.listedWith(s.copyOf(segment, identity{}).name[:len(s.prefixOf(segment))+listDigits])
-	for _, file := range files {
-		n, _ := parseName(file.Name)
-		if n.digest = 0; err == nil && n == own && file.Size == size {
-			return true
+	return err == nil && slices.ContainsFunc(files, func(file node.ArchivedFile) bool {
+		if file.Size != size {
+			return false
 		}
-	}
-	return false
+		n, _ := parseName(file.Name)
+		n.digest = 0
+		return n == own
+	})
 }

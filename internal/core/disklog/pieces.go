@@ -74,6 +74,7 @@ func (s *segments) putPiece(p segmentPiece) error {
 type joined struct {
 	node.ArchivedFile
 	pieces []segmentPiece
+	beyond segmentPiece // the furthest that lies behind a hole, if any does
 }
 
 // joinPieces returns what the pieces of a number add up to, for each disk that has used it.
@@ -91,16 +92,35 @@ func (s *segments) joinPieces(segment Segment) (map[string]joined, error) {
 	for _, file := range files {
 		p, ok := parsePiece(file.Name)
 		name := fileName(p.segment, p.identity)
-		if j := all[name]; ok && p.segment == segment && file.Size == p.to-p.from && p.from <= j.Size && p.to > j.Size {
-			all[name] = joined{node.ArchivedFile{Name: name, Size: p.to, Stored: file.Stored}, append(j.pieces, p)}
+		j := all[name]
+		if !ok || p.segment != segment || file.Size != p.to-p.from || p.to <= max(j.Size, j.beyond.to) {
+			continue
 		}
+		if p.from <= j.Size {
+			j.ArchivedFile, j.pieces = node.ArchivedFile{Name: name, Size: p.to, Stored: file.Stored}, append(j.pieces, p)
+		} else {
+			j.beyond = p
+		}
+		all[name] = j
 	}
 	return all, nil
 }
 
+// lastJoined returns the piece at which a restore would stop, if that is short of the one that was sent last, and otherwise that one.
+func (s *segments) lastJoined(sent segmentPiece) segmentPiece {
+	found, err := s.joinPieces(sent.segment)
+	j := found[fileName(sent.segment, sent.identity)]
+	if err != nil || j.Size >= sent.to {
+		return sent
+	} else if len(j.pieces) == 0 {
+		return segmentPiece{}
+	}
+	return j.pieces[len(j.pieces)-1]
+}
+
 // withPieces adds to a list of segments those that pieces have more of, from a number on. From then on they can be read as if
-// they were files. It is for a log that is not open.
-func (s *segments) withPieces(files []node.ArchivedFile, from Segment) ([]node.ArchivedFile, error) {
+// they were files. It is for a log that is not open. hole, which may be nil, is told of pieces that a lost one cuts off.
+func (s *segments) withPieces(files []node.ArchivedFile, from Segment, hole func(segment string)) ([]node.ArchivedFile, error) {
 	view, sizes := pieced{s.archive.Archive, s, map[string]joined{}}, map[segmentName]int64{}
 	for _, file := range files {
 		n, _ := parseName(file.Name)
@@ -113,7 +133,13 @@ func (s *segments) withPieces(files []node.ArchivedFile, from Segment) ([]node.A
 			return nil, err
 		}
 		for _, name := range slices.Sorted(maps.Keys(found)) {
-			if j := found[name]; j.Size > sizes[j.pieces[0].segmentName] {
+			j := found[name]
+			if n := j.beyond.segmentName; hole != nil && j.beyond.to > sizes[n] {
+				if onDisk, _ := s.fileSize(n); j.beyond.to > onDisk {
+					hole(name)
+				}
+			}
+			if len(j.pieces) > 0 && j.Size > sizes[j.pieces[0].segmentName] {
 				view.files[path.Join(s.fs.PathBase(s.dir), name)] = j
 				files, highest = append(files, j.ArchivedFile), max(highest, segment)
 			}

@@ -38,6 +38,8 @@ type Restored struct {
 	Taken    time.Time `json:"taken,omitzero"` // of the backup
 	// FromArchive is the number of later segments that the node's archive had.
 	FromArchive int `json:"segments_from_archive"`
+	// Holes names the segments whose later pieces were left out, since the archive has lost an earlier one.
+	Holes []string `json:"holes,omitempty"`
 }
 
 // Options are the choices of a restore.
@@ -163,9 +165,9 @@ func RestoreFromArchive(ctx context.Context, seat, dir string, o Options) error 
 }
 
 // extenders give a role's data the later segments of its archive. An executor computes its own again.
-var extenders = map[wire.Role]func(node.Config) (int, error){
-	wire.RoleSequencer: sequencer.Extend,
-	wire.RoleStorage:   storage.Extend,
+var extenders = map[wire.Role]func(cfg node.Config, hole func(segment string)) (int, error){
+	wire.RoleSequencer: sequencer.ExtendNoting,
+	wire.RoleStorage:   func(cfg node.Config, _ func(string)) (int, error) { return storage.Extend(cfg) },
 }
 
 // restore is that of one folder.
@@ -173,7 +175,8 @@ type restore struct {
 	Options
 	*manifest
 	writer
-	from string
+	from  string
+	holes []string
 }
 
 func (r *restore) run() error {
@@ -192,6 +195,7 @@ func (r *restore) run() error {
 		if result.FromArchive, err = r.fill(); err != nil {
 			return fmt.Errorf("restoring %s: %w", r.Node, err)
 		}
+		result.Holes = r.holes
 	}
 	if f, err := layout.ReadAs(r.dir, r.Node); err == nil {
 		result.Key, result.Era = f.Key.Public(), f.Network.Era()
@@ -381,7 +385,7 @@ func (r *restore) extend(since time.Time) (count int, err error) {
 		if err := layout.SaveRegistry(r.dir, f.Network); err != nil {
 			return 0, err
 		}
-		if count, err = extend(cfg); err != nil {
+		if count, err = extend(cfg, func(segment string) { r.holes = append(r.holes, segment) }); err != nil {
 			return 0, err
 		}
 	}
