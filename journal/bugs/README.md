@@ -157,6 +157,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An erased key stayed on a disk that copies on write](erased-key-stays.md)
 - [An errand committed after a final block had shown it as lapsed](errand-commits-after-its-end.md)
 - [A session passed its cap and payees by an errand](errand-passes-a-sessions-limits.md)
+- [Balances and simulations still showed an errand as lapsed that then committed](errand-still-commits-after-a-view-said-lapsed.md)
 - [`eth_createAccessList` listed accounts that are warm already](evm-access-list-with-authorities.md)
 - [Receipts took an EVM server's memory before it was counted](evm-answers-outgrow-memory.md)
 - [A call that an EVM server's rollback cut short looked like a refusal](evm-call-cut-by-a-rollback.md)
@@ -199,6 +200,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A key without funds made an untrusted chain's payments abort](false-claims.md)
 - [One lying chain kept an abort or an expiry from its sender for ever](false-places-put-an-ending-off.md)
 - [A chain that had left the bank was told that its calls fail](false-warning-of-a-taken-name.md)
+- [A courier or server far from its gateway served few sound errands and bundles](far-couriers-let-sound-errands-lapse.md)
 - [A far sequencer never catches up after a restart](far-sequencer-never-catches-up.md)
 - [A fast clock paid on a stream that began in an outage](fast-clock-after-an-outage.md)
 - [A fast clock had a burst overtaken on a healthy network](fast-clock-overtakes-a-burst.md)
@@ -225,6 +227,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A forfeit before the give-up does not mend its chain](forfeit-before-the-give-up.md)
 - [After a forfeit, an errand that had committed lapsed too](forfeit-lapses-a-committed-errand.md)
 - [A forfeit made scheduled calls anew, and their errands paid twice](forfeit-pays-errands-twice.md)
+- [A forfeit placed an errand after its bundle, and it paid twice](forfeit-places-an-errand-after-its-bundle.md)
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
@@ -279,6 +282,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Large values took gigabytes of the indexer's memory](indexer-batches-without-a-size.md)
 - [The indexer hung for 16 minutes when its database's address vanished](indexer-hangs-on-a-vanished-database.md)
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
+- [`chain inherit` gave an account back to its retired first key](inherit-brings-a-retired-key-back.md)
 - [`chain inherit` left a replaced key in place, and let a chain's owner take accounts](inherit-leaves-a-replaced-key.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
@@ -342,6 +346,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a restore, a lost hand-over in one `registry` stopped the log past the manual's remedy](lost-handover-outlives-the-remedy.md)
 - [Lost history that was larger than the room was never replaced](lost-history-larger-than-the-room.md)
 - [Getting lost history again needed twice its room](lost-history-needs-twice-the-room.md)
+- [A lost piece was never copied again, and a restore stopped at the hole without a word](lost-piece-is-never-copied-again.md)
 - [A lost slot looked like an outage](lost-slot-looks-like-an-outage.md)
 - [An emptied storage node waited for a lost slot](lost-slots-hang-an-emptied-node.md)
 - [Taking back lost slots lost data](lost-slots-taken-back.md)
@@ -418,6 +423,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Executors that differed from each other stopped without saving what was told](outvoted-executors-lose-the-told-state.md)
 - [Overdrafts filled the pool of an EVM server](overdrafts-fill-the-pool.md)
 - [A scheduled call could be taken back after its time](overdue-call-taken-back.md)
+- [An overdue errand gave other contracts' views a time that their state never had](overdue-errand-breaks-other-views.md)
 - [TypeScript called an oversized query malformed](oversized-query-is-malformed.md)
 - [An executor passed over its own checkpoint for an error that was not that file's](own-checkpoint-is-passed-over.md)
 - [A sender's earlier bundle overwrote her later calls](own-order.md)
@@ -609,6 +615,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node on a hung disk, or with no inodes, was ready](storage-on-a-hung-disk.md)
 - [A needed slow clock kept the log behind, and a boot gave it a lost lead back](storage-settles-whose-clock-is-right.md)
 - [A store could not be shared on a file system without hard links](store-needs-hard-links.md)
+- [A stored bundle whose other chain was down held up payments, and aborted them](stored-bundle-on-a-down-chain.md)
 - [A committed payment's stored bytes ended as "not sent"](stored-bytes-called-not-sent.md)
 - [Anybody who reached a node's port could run it out of memory](stranger-exhausts-memory.md)
 - [Strangers' keys broke the registration of a chain](strangers-break-a-registration.md)
