@@ -56,6 +56,8 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 	}
 	if closed {
 		ctx.AllowGrowth(math.MaxUint16) // more than a part takes, since a genesis that has filled the state must not keep it closed
+	} else if count > 1 && !quirk.Of(ctx).OwnersBequeath { // the host waits for the open calls of one account's keys
+		return None{}, errNoWitness
 	}
 	var given []Account
 	for _, heirs := range b.Heirs {

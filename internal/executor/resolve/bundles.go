@@ -202,7 +202,10 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 		c.revocations.changed[it.account()] = true
 		c.setRevoked(it, nil)
 	} else if c.bequeaths(it) {
-		c.unretired = unretired{}
+		if c.unretired = (unretired{}); it.heir != nil {
+			c.revocations.changed[*it.heir] = true
+			c.setRevoked(it, nil)
+		}
 	}
 	it.stage = done
 	if it.kept {

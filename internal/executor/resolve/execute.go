@@ -210,7 +210,7 @@ func (c *Chain) run(it *item) {
 	case host.blockedOn != nil:
 		k, wanted := host.blockedOn, host.wanted
 		joined := false
-		if c.takesHolds(it) && !onlyCounters && !it.changesKeys() && k.excludes(wanted) {
+		if c.takesHolds(it) && !onlyCounters && !it.changesKeys() && !c.bequestRevokes(it) && k.excludes(wanted) {
 			joined = c.joinGroup(it, k)
 		}
 		if !joined {

@@ -3,6 +3,7 @@ package resolve_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/inherit"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/pinned"
 )
 
@@ -223,6 +225,61 @@ func TestKeysOfTheGenesisDataStayIfTheyMayHaveComeFromAnotherChain(t *testing.T)
 	}
 	s.requireOwner(1, 7, 1)
 	s.requireOwner(3, 8, 3, 7)
+}
+
+func TestABequestWaitsForTheOpenCallsOfTheKeysThatItRemoves(t *testing.T) {
+	for key, genesis := range map[byte][]authority.Heirs{1: nil, 8: {ownedBy(1, 8)}} {
+		s := newOpenStory(t, nil, genesis...)
+		signed := func(sub *submission) *submission {
+			if key != 1 {
+				sub.forKeeper()
+			}
+			return sub
+		}
+		s.replaceOn(witness, 1, 1, 7)
+		s.replaceOn(3, 1, 1, key) // which signs the leg there too
+		s.cutOff = 3
+		open := signed(s.bundle(key, 3, add(1, 1)))
+		s.run(2)
+		bequest := s.confirming(witness, ownedBy(1, 7))
+		s.run(6)
+		placeOf := func(sub *submission) int {
+			return slices.IndexFunc(s.chains[1].history, func(f final) bool { return f.ID == sub.id })
+		}
+		require.Equal(t, -1, placeOf(bequest), "it has not waited")
+		require.NoError(t, s.chains[1].restore(s.slot))
+		late := signed(s.tx(key, set(0, 5)))
+		s.run(1)
+		s.expect(late, wire.Conflict, s.slot)
+
+		s.cutOff = 0
+		s.run(int(s.params.Deadline))
+		require.Empty(t, s.ends(open))
+		require.Empty(t, s.ends(bequest))
+		require.Less(t, placeOf(open), placeOf(bequest))
+		s.requireOwner(1, 7, key)
+	}
+}
+
+func TestABequestThatAbortsLeavesTheKeysInUse(t *testing.T) {
+	s := newOpenStory(t, nil)
+	require.NotEmpty(t, s.ends(s.confirming(witness, ownedBy(1, founder))))
+	s.requireOwner(1, 1, founder)
+}
+
+func TestInheritedKeysGiveWayToThoseThatReplacedThem(t *testing.T) {
+	s := newOpenStory(t, nil)
+	s.replaceOn(witness, 1, 1, 7)
+	require.Empty(t, s.ends(s.confirming(witness, ownedBy(1, 7))))
+	s.replaceOn(witness, 1, 7, 8)
+	require.Empty(t, s.ends(s.confirming(witness, ownedBy(1, 8))))
+	stolen := s.tx(7, set(0, 5)).forKeeper()
+	s.run(1)
+	var broken error
+	if s.reasonOf(stolen).Cause == wire.Committed {
+		broken = errors.New("the replaced key still acts for an account that has never changed its keys on this chain")
+	}
+	knownbug.Shows(t, broken)
 }
 
 func TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys(t *testing.T) {

@@ -60,6 +60,7 @@ type item struct {
 	passed    []use     // of later calls, ascending
 	standing
 	revoked []app.Account // of a change of keys: those that its last run took authority from
+	heir    *app.Account  // of a bequest that waits for them: the account whose keys they are
 
 	withdrawn      wire.Slot // of its last withdrawal, or 0
 	spent          uint64    // the fuel of its own runs

@@ -14,6 +14,8 @@ import (
 //
 // No change of keys is waited for, since it judges its signer on an entry that it holds. It is refused only for the sake of one
 // that outranks it, so that of two which revoke each other one goes on: a recovery key's wins, and otherwise the older.
+//
+// A bequest to an open chain takes keys from one account, and waits in the same way.
 
 var keyBeingRevoked = wire.Reason{Cause: wire.Conflict, Detail: "a change of the account's keys that revokes its signer is under way"}
 
@@ -23,6 +25,14 @@ type grantee struct{ account, key app.Account }
 func (it *item) grantee() grantee {
 	a := it.actor()
 	return grantee{a.account, a.key}
+}
+
+// revokesFor is the account of the keys that an item revokes.
+func (it *item) revokesFor() app.Account {
+	if it.heir != nil {
+		return *it.heir
+	}
+	return it.account()
 }
 
 // revocations are the indexes for all this.
@@ -50,7 +60,10 @@ func (c *Chain) beingRevoked(it *item, a agent) bool {
 
 // noteRevoked takes from the run in c.call which keys a change revokes.
 func (c *Chain) noteRevoked(it *item) {
-	if it.agent == nil || !it.changesKeys() {
+	if c.bequestRevokes(it) {
+		c.noteDisinherited(it)
+		return
+	} else if it.agent == nil || !it.changesKeys() {
 		return
 	}
 	account := it.account()
@@ -71,6 +84,28 @@ func (c *Chain) noteRevoked(it *item) {
 			addSessions(func(_, _ uint64) bool { return true })
 		}
 		c.setRevoked(it, revoked)
+	}
+}
+
+// bequestRevokes marks a bequest that may find calls under way. A closed chain has none, and an open one takes only legs.
+func (c *Chain) bequestRevokes(it *item) bool {
+	return c.bequeaths(it) && it.isLeg() && !c.quirks().OwnersBequeath
+}
+
+// noteDisinherited is noteRevoked for a bequest.
+func (c *Chain) noteDisinherited(it *item) {
+	if c.call.result.Err != nil || c.call.blockedOn != nil {
+		return
+	}
+	c.setRevoked(it, nil)
+	for i := range c.call.touches {
+		t := &c.call.touches[i]
+		if account, isEntry := authority.AccountOfEntry(t.key); isEntry && t.written {
+			before, after := authority.Decode(account, c.tentative(t.cell)), authority.Decode(account, t.value)
+			it.heir = &account
+			c.setRevoked(it, before.RevokedBy(&after))
+			return
+		}
 	}
 }
 
@@ -99,8 +134,8 @@ func (c *Chain) setRevoked(it *item, keys []app.Account) {
 
 func (c *Chain) indexRevoked(it *item, change func(lines[grantee], grantee, *item)) {
 	for _, key := range it.revoked {
-		g := grantee{it.account(), key}
-		if change(c.revocations.pending, g, it); it.agent.role == authority.Recovery {
+		g := grantee{it.revokesFor(), key}
+		if change(c.revocations.pending, g, it); it.actor().role == authority.Recovery {
 			change(c.revocations.recovering, g, it)
 		}
 	}
@@ -108,7 +143,7 @@ func (c *Chain) indexRevoked(it *item, change func(lines[grantee], grantee, *ite
 
 // isBound reports whether a call can commit without its key being judged again.
 func (it *item) isBound() bool {
-	return (it.stage == voted || it.stage == stacked) && it.effect.reason.Cause == wire.Committed && !it.changesKeys()
+	return (it.stage == voted || it.stage == stacked) && it.effect.reason.Cause == wire.Committed && !it.changesKeys() && it.heir == nil
 }
 
 func (r *revocations) note(it *item) {
@@ -127,13 +162,13 @@ func (c *Chain) outlasted(it *item) bool {
 		}
 	}
 	return slices.ContainsFunc(it.revoked, func(key app.Account) bool {
-		return slices.ContainsFunc(r.bound[grantee{it.account(), key}], (*item).isBound)
+		return slices.ContainsFunc(r.bound[grantee{it.revokesFor(), key}], (*item).isBound)
 	})
 }
 
 // stillOutlasted spares a waiting change a run, unless another may just have added a key that this one has to revoke too.
 func (c *Chain) stillOutlasted(it *item) bool {
-	return c.outlasted(it) && (!c.revocations.changed[it.account()] || c.quirks().UnrankedChanges)
+	return c.outlasted(it) && (!c.revocations.changed[it.revokesFor()] || c.quirks().UnrankedChanges)
 }
 
 // awaitRevoked has a change tried again in the next slot.

@@ -233,14 +233,21 @@ func (it *item) codeProgress(c *codec.Coder) {
 	codec.Uint(c, &it.output)
 	codec.Uint(c, &it.late)
 	c.Bool(&it.postponed)
+	hasHeir := it.heir != nil
+	if c.Mark(heirMark, &hasHeir); hasHeir {
+		if codec.Optional(c, &it.heir); it.heir == nil {
+			c.Fail("an item has a needless mark")
+		}
+	}
 	it.codeSenderOrder(c)
-	if it.agent != nil && it.changesKeys() {
+	if hasHeir || (it.agent != nil && it.changesKeys()) {
 		codec.List(c, &it.revoked, authority.MaxKeys)
 	}
 }
 
-// lentMark comes before the room that an item has lent, and missedMark stands for missedLog. No bool has these values.
-const lentMark, missedMark = 126, 125
+// lentMark comes before the room that an item has lent, and heirMark before its heir. missedMark stands for missedLog. No bool has
+// these values.
+const lentMark, missedMark, heirMark = 126, 125, 124
 
 func (it *item) codeSenderOrder(c *codec.Coder) {
 	hasLent := it.lent != 0

@@ -28,8 +28,8 @@ func chainInheritCommand() *cobra.Command {
 		Use:   "inherit NAME",
 		Short: "Send a chain the keys that its accounts have on an older one, which opens a new chain",
 		Long: "Send a chain the keys that its accounts have on an older one, as its owner. That opens a new chain. On an open one,\n" +
-			"it gives them to the accounts that have never changed their keys there, and the older chain confirms each. The chain's\n" +
-			"executors must be running.",
+			"it gives them to the accounts that have neither changed nor been sent keys there, and the older chain confirms each.\n" +
+			"The chain's executors must be running.",
 		Example: "  harborline chain inherit tickets",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *Invocation, args []string) error {
