@@ -33,4 +33,4 @@ Keys that `_inherit` has written count as changed, since nothing marks them: `Te
 
 **A near miss.** Calls that are run ahead on other goroutines are set up without their method's name. Such a guess of `_inherit` would have lacked both facts, so it is never guessed.
 
-**Tests.** `TestAnOpenChainsOwnerCannotTakeAnAccount`, `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` and `TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys` in `resolve`.
+**Tests.** `TestAnOpenChainsOwnerCannotTakeAnAccount`, `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` and `TestAReplicaThatCannotReadItsGenesisDataGivesNoVerdictOnKeys` in `resolve`, and `TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt` in `cli`.

@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -33,7 +34,38 @@ type founder struct {
 
 func newFounder(t *testing.T) *founder {
 	u := newUser(t)
-	c, err := client.Open(u.startNetwork().GenesisPath, client.Options{})
+	return founderOn(u, u.startNetwork())
+}
+
+// startOneChain starts a network with only the first of the local chains.
+func (u *user) startOneChain() *localnet.Net {
+	keys := map[string]*sig.Key{}
+	var accounts []app.Account
+	for _, name := range localAccounts {
+		keys[name] = sig.GenerateKey()
+		accounts = append(accounts, keys[name].Public())
+	}
+	chains, err := localChains(accounts)
+	require.NoError(u, err)
+	topology := localShape.Place("local", chains[:1], func() string { return "127.0.0.1" })
+	topology.FirstPort, topology.Admins = localnettest.Ports(u.T), accounts[:1]
+	dir, err := filepath.Abs(LocalDir)
+	require.NoError(u, err)
+	network, err := layout.Create(dir, topology)
+	require.NoError(u, err)
+	for name, key := range keys {
+		require.NoError(u, layout.WriteKey(LocalKeyPath(dir, name), key))
+	}
+	u.write(localMarkPath(dir), network.ID.String())
+	net, err := localnet.Open(dir, "")
+	require.NoError(u, err)
+	localnettest.Start(u, net)
+	return net
+}
+
+func founderOn(u *user, net *localnet.Net) *founder {
+	t := u.T
+	c, err := client.Open(net.GenesisPath, client.Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	program, err := os.Executable()
@@ -165,7 +197,28 @@ func (f *founder) registerWithKeys(chain, owner string, accounts ...string) {
 	f.run(0, "chain submit old.change")
 }
 
-// The network has two older chains, and the registry does not say from which the genesis data has its keys.
+func TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt(t *testing.T) {
+	u := newUser(t)
+	f := founderOn(u, u.startOneChain())
+	for _, name := range []string{"second", "third", "dana"} {
+		f.run(0, "keys new "+name)
+	}
+	for _, name := range []string{"alice", "bob", "carol"} {
+		f.run(0, "account replace second --from "+name)
+	}
+	f.run(0, "account replace third --account alice --from second")
+	f.run(0, "account replace bob --account bob --from second")
+	f.registerWithKeys("old", "second", "alice", "bob", "carol")
+	require.Equal(t, []string{"owner second"}, f.firstKeys("old"))
+	f.run(0, "account replace dana --account carol --from second --chains old")
+
+	f.run(0, "chain inherit old", "taken their keys from exchange: 1.", "had on old: 2.")
+	for name, owner := range map[string]string{"alice": "third", "bob": "second", "carol": "dana"} {
+		require.Equal(t, []string{"owner " + owner}, f.keysOn("old", name), name)
+	}
+}
+
+// The network has several older chains, and the registry does not say from which the genesis data has its keys.
 func TestKeysOfTheGenesisDataGiveNoWayToAChainThatMayNotBeTheirSource(t *testing.T) {
 	f := newFounder(t)
 	f.run(0, "keys new second")
