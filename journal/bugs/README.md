@@ -502,6 +502,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A renamed field left stale rows in the index](renamed-field-leaves-stale-rows.md)
 - [A stall of the disk during a repair ended a sequencer](repair-ends-a-sequencer.md)
 - [A follower on a thin link never caught up](repeats-look-like-silence.md)
+- [A key's call committed after `chain inherit` had removed that key](replaced-key-commits-after-inherit.md)
 - [A replaced key owns its account on a later chain](replaced-key-owns-a-later-chain.md)
 - [A replaced key stayed an account's exit](replaced-key-stays-the-exit.md)
 - [With a slow archive a replay of history never moved](replay-never-moves.md)
