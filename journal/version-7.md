@@ -19,10 +19,11 @@ And whatever starts a whole new network, such as `up`, calls it ready only once 
 
 ## What the first fixes cost at peak
 
-`peak.toml`, whole, three runs in turn with b351aa6b, at 200c0f0f. That has values which own their bytes, the sequencers' pieces and the stripes' states. It also has the pacing of packs from 44bf69d6, which is the likely cause of the gain. No change was timed by itself.
+`peak.toml`, whole, three runs in turn with b351aa6b, at 200c0f0f and again at d6ba31ed. Both have values which own their bytes, the sequencers' pieces and the stripes' states. They also have the pacing of packs from 44bf69d6, which is the likely cause of the gain. No change was timed by itself.
+Five pairs of six were better. The run of 285 ms had a calm host, and is not traced.
 
-| | b351aa6b | 200c0f0f |
-|---|---|---|
-| bundle p99, ms | 195, 114, 138 | 89, 94, 101 |
-| cores of all nodes | 18.3, 17.1, 17.2 | 17.0, 16.9, 17.0 |
-| seconds that the cores waited for the host | 80, 2, 1 | 3, 2, 2 |
+| | b351aa6b | 200c0f0f | b351aa6b | d6ba31ed |
+|---|---|---|---|---|
+| bundle p99, ms | 195, 114, 138 | 89, 94, 101 | 255, 117, 123 | 87, 110, 285 |
+| cores of all nodes | 18.3, 17.1, 17.2 | 17.0, 16.9, 17.0 | 18.6, 17.1, 17.5 | 17.2, 17.3, 17.3 |
+| seconds that the cores waited for the host | 80, 2, 1 | 3, 2, 2 | 3, 1, 1 | 1, 2, 3 |
