@@ -22,6 +22,7 @@ type fakeLog struct {
 	lastSlice, lastReport []wire.Slot
 	busyUntil             wire.Slot
 	halted                bool
+	flags                 bool         // its headers name the chains that lag
 	censored              wire.ChainID // its reports are not admitted
 	sharesSeen            int
 	registry              wire.RegistryRef
@@ -141,6 +142,16 @@ func (l *fakeLog) admit(slot wire.Slot, all []wire.Slice) {
 	})
 }
 
+// lags reports whether a chain has work that is older than ReportAge in a slot, and that no report covers.
+func (l *fakeLog) lags(chain wire.ChainID, slot wire.Slot) bool {
+	for old := l.lastReport[chain] + 1; old+l.w.Network.Params.ReportAge < slot; old++ {
+		if len(l.slots[old-1][chain].Slice.Batches) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *fakeLog) cut() {
 	slot, n := l.head()+1, l.w.Network
 	all, leaves := make([]wire.Slice, len(l.lastSlice)), make([]sig.Hash, len(l.lastSlice))
@@ -163,6 +174,11 @@ func (l *fakeLog) cut() {
 	header := wire.BlockHeader{
 		Slot: slot, View: n.Epoch().Start() + wire.View(slot), Time: wire.TimeOf(l.w.Now()), Topics: uint32(len(all)), Slices: tree.Root(),
 		Registry: l.registry,
+	}
+	for chain := wire.ChainID(1); l.flags && n.HasChain(chain); chain++ {
+		if l.lags(chain, slot) {
+			header.Lagging = append(header.Lagging, chain)
+		}
 	}
 	if slot > 1 {
 		header.Parent = l.slots[slot-2][0].Header.Hash()

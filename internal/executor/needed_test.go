@@ -1,22 +1,20 @@
 package executor_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/testing/knownbug"
 )
 
-// The pace goes by the delivered slices, and the follower delivers only so many ahead. With a longer backlog, the executor sees only
-// a past in which its peers served.
+// The follower delivers only so many slices ahead. With a longer backlog, those show only a past in which the peers served.
 func TestAnExecutorThatItsChainNeedsHurriesThroughALongBacklog(t *testing.T) {
 	t.Parallel()
 	const away, step, soon = 30 * time.Second, 20 * time.Millisecond, 3 * time.Second
 	w, n, peer, _ := restingWorld(t, 1, 1)
+	w.log.flags = true
 	n.Pause()
 	w.load(away, 1)
 	peer.Kill()
@@ -33,9 +31,5 @@ func TestAnExecutorThatItsChainNeedsHurriesThroughALongBacklog(t *testing.T) {
 		told := w.outcomes[outcomeKey{0, 1, s.Header.ID()}]
 		answered = told != nil && len(told.by) >= w.Network.Executors(1).Quorum
 	}
-	var broken error
-	if down := w.Now().Sub(began); down > soon {
-		broken = fmt.Errorf("the chain is down for %v after the executor's return", down)
-	}
-	knownbug.Shows(t, broken)
+	require.LessOrEqual(t, w.Now().Sub(began), soon, "the chain is down for so long after the executor's return")
 }

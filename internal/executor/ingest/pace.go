@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/core/node"
@@ -30,7 +31,8 @@ const (
 // from a zone's outage, would otherwise take the processors and the storage nodes from those that serve.
 //
 // Only the log says that the peers serve: it has admitted their reports since this process began, and still does. Without that,
-// as after a crash of all, nothing is held back.
+// as after a crash of all, nothing is held back. The slices of a long backlog show only the past, so the pace also ends while the
+// log's newest slot flags the chain.
 type pace struct {
 	cfg     node.Config
 	started time.Time
@@ -38,6 +40,10 @@ type pace struct {
 	// Of the delivered slices:
 	reported       wire.Slot // the chain's newest report that was admitted since the start is of this slot
 	heard, ordered wire.Slot // those that have that report, and the newest batch
+
+	// Of the newest header that a probe has brought:
+	newest  wire.Slot
+	flagged bool
 
 	behind  bool // it has begun on this backlog
 	speed   float64
@@ -58,10 +64,17 @@ func (p *pace) delivered(proven *wire.ProvenSlice, happened time.Time) {
 	}
 }
 
+func (p *pace) probed(h *wire.BlockHeader) {
+	if h.Slot > p.newest {
+		p.newest, p.flagged = h.Slot, slices.Contains(h.Lagging, p.cfg.Self.Chain)
+	}
+}
+
 // applies reports whether a slot is part of a backlog that nobody waits for. An observer's readers wait for all of its slots.
 func (p *pace) applies(s *slot, now time.Time) bool {
 	served := s.Slot <= p.reported && s.Slot+mostTogether < p.heard && p.ordered <= p.heard+p.cfg.Network.Params.ReportMargin()
-	return served && now.Sub(s.happened) > backlogAge && !p.cfg.Observes()
+	needed := p.flagged && p.newest > p.heard
+	return served && !needed && now.Sub(s.happened) > backlogAge && !p.cfg.Observes()
 }
 
 // holds reports whether a slot must wait for the next step. A clock that was set back ends the wait.

@@ -94,15 +94,15 @@ func (c *Clock) Probe() {
 	c.cfg.Send(&wire.AskSlice{Topic: c.cfg.Self.Chain, Changes: wire.NoAmendments}, c.cfg.Network.Sequencers().Nodes...)
 }
 
-// Receive takes an answer to a probe.
-func (c *Clock) Receive(from wire.NodeID, p *wire.ProvenSlice) {
+// Receive takes an answer to a probe. It reports whether that is proven, and the newest slot so far.
+func (c *Clock) Receive(from wire.NodeID, p *wire.ProvenSlice) (newest bool) {
 	if from.Role != wire.RoleSequencer || c.answered.Has(from.Index) {
-		return
+		return false
 	}
 	// A slot that is hardly newer than the newest so far is not worth checking, since it is not used.
-	if c.cfg.Now().Sub(p.Header.Time.Std()) < c.least-doubtAfter/16 {
+	if newest = c.cfg.Now().Sub(p.Header.Time.Std()) < c.least-doubtAfter/16; newest {
 		if p.Verify(c.cfg.Network) != nil {
-			return
+			return false
 		}
 		c.note(p.Header.Time)
 	}
@@ -110,4 +110,5 @@ func (c *Clock) Receive(from wire.NodeID, p *wire.ProvenSlice) {
 	if c.answered.Count() > c.cfg.Network.Sequencers().Absent {
 		c.offset, c.known = c.least, true
 	}
+	return newest
 }
