@@ -34,6 +34,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [What a node's return costs](returns.md)
 - [Trains: propose on a hint, vote on the proof](trains.md), [their review](trains-review.md), [trains at the peak](trains-at-peak.md), and [on separate machines](trains-on-a-fleet.md)
 - [Ten times the peak, in turn with 0.5.0](against-the-release-on-a-fleet.md)
+- [The peak for minutes, on the production page's layout](peak-for-minutes.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
 - [Lean trains, and a vote for each beat's batches](lean-trains.md)
 - [What packs cost the peak](packs-at-the-peak.md), and shorter beats once more

@@ -61,6 +61,7 @@ func TestARunChecksEveryPromiseAndLeavesNothing(t *testing.T) {
 		require.True(t, cases > 0 || name == "refused_no_effect", name)
 	}
 	require.Equal(t, r.SavedCount, r.Checked["saved_data"])
+	require.Len(t, r.Seconds, 1)
 	if runtime.GOOS == "linux" {
 		require.Len(t, r.Roles, 6)
 		for role, f := range r.Roles {

@@ -253,6 +253,7 @@ func (l *localRun) addCost(r *result.Result) {
 	}
 	r.AddCost(l.workload.Duration(), l.meter.all, l.meter.roles, l.grown)
 	r.AddBytes(l.bytes)
+	r.AddPacks(l.workload.Duration(), l.meter.packs)
 	r.PIDs, r.Steps = l.pids, phases.Of(l.steps)
 	r.AddSamples(l.workload.Duration(), slices.Concat(l.meter.memory, l.meter.keys))
 }

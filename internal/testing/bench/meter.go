@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	// Asking executors for their metrics takes their time, so keys are counted only if intervals are this long.
 	leastKeysInterval = 10 * time.Second
+	packsInterval     = 500 * time.Millisecond
 	metricsPatience   = 2 * time.Second
 	// censusLead is how long before the load the first census begins, so that it is over by then.
 	censusLead = 80 * time.Millisecond
@@ -29,6 +31,7 @@ type meter struct {
 	all          result.Usage
 	roles        map[string]result.Usage
 	memory, keys []result.Sample
+	packs        []result.PackSample
 	err          error
 
 	start    time.Time
@@ -65,7 +68,24 @@ func startMeter(nodes []*localnet.Node, start time.Time, interval time.Duration)
 			m.keys = append(m.keys, result.Sample{At: at, StateKeys: countKeys(nodes)})
 		}
 	})
+	m.running.Go(func() { m.watchPacks(nodes) })
 	return m
+}
+
+// watchPacks asks the storage nodes in turn, so that none bears the whole cost, and one under a fault loses only its own samples.
+func (m *meter) watchPacks(nodes []*localnet.Node) {
+	storage := slices.DeleteFunc(slices.Clone(nodes), func(n *localnet.Node) bool { return n.ID.Role != wire.RoleStorage })
+	for turn := 0; ; turn++ {
+		at := time.Duration(turn+1) * packsInterval
+		if !m.sleep(time.Until(m.start.Add(at))) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), packsInterval)
+		packed, err := proc.Gauge(ctx, storage[turn%len(storage)].AdminURL(), "harborline_packs_slot")
+		if cancel(); err == nil {
+			m.packs = append(m.packs, result.PackSample{At: at, Packed: wire.Slot(packed)})
+		}
+	}
 }
 
 // countKeys adds up the final states of all chains, or returns 0 if a chain's first executor does not answer.

@@ -40,6 +40,7 @@ func runShortened(t *testing.T, name string, share workload.Seconds) *result.Res
 func TestSmoke(t *testing.T) {
 	r := runShortened(t, "smoke", 0.3)
 	require.Positive(t, r.Checked["all_or_none"])
+	require.Len(t, r.Packs.Lags, len(r.Seconds))
 }
 
 func TestEveryLayerLosesNodes(t *testing.T) {

@@ -17,8 +17,8 @@ type Sheets struct {
 	Kept int
 }
 
-// DefaultSheets keeps 4 million submissions, in about 1.5 GB.
-var DefaultSheets = Sheets{Rows: 1 << 18, Kept: 16}
+// DefaultSheets keeps 6.5 million submissions, in about 2.4 GB. That is over four minutes of the peak.
+var DefaultSheets = Sheets{Rows: 1 << 18, Kept: 24}
 
 // sheet takes its memory when its first row is prepared.
 type sheet struct {

@@ -1,7 +1,6 @@
 package result
 
 import (
-	"harborline.example/harborline/internal/protocol/ledger"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -12,17 +11,9 @@ type Bytes struct {
 	Packed wire.Slot
 }
 
-// pageOf is the number of a slot's page, with one of which each range of packs ends.
-func pageOf(slot wire.Slot) wire.Slot { return (slot - 1) / ledger.PageSlots }
-
 // AddBytes follows AddCost.
 func (r *Result) AddBytes(b Bytes) {
-	var packed int64
-	for page, bytes := range r.savedByPage {
-		if b.Packed != 0 && page <= pageOf(b.Packed) {
-			packed += bytes
-		}
-	}
+	packed := r.savedBySlot.bytesThrough(b.Packed)
 	for role, f := range r.Roles {
 		saved := r.savedBytes
 		if role == wire.RoleStorage.String() && b.Packed != 0 {

@@ -30,6 +30,8 @@ type Result struct {
 	MostSlotsToResolve    wire.Slot      `json:"most_slots_to_resolve"`
 	MostSlotsForBundle    wire.Slot      `json:"most_slots_to_resolve_bundle"`
 	SlowestBundles        []Millis       `json:"slowest_bundle_by_second_ms"`
+	Seconds               []Second       `json:"seconds"`
+	Packs                 *Packs         `json:"packs,omitempty"` // only of a network that the run started
 	Crowd
 	*Cost
 
@@ -50,7 +52,7 @@ type Result struct {
 
 	served      int // submissions with the right outcome
 	savedBytes  int64
-	savedByPage map[wire.Slot]int64
+	savedBySlot savedSlots
 }
 
 // Service is how fast a stretch of the load was served.
@@ -96,7 +98,7 @@ func (t *Tally) Summarize(last *record.Record, plan func(number uint64) *traffic
 	t.Bundles.sort()
 	r := &Result{
 		Name: t.workload.Name, Outcomes: t.Outcomes, ReadErrors: t.ReadErrors, SavedCount: t.Saved, savedBytes: t.SavedBytes,
-		savedByPage:        t.savedByPage,
+		savedBySlot:        t.savedBySlot,
 		MostSlotsToResolve: t.MostSlots, MostSlotsForBundle: t.MostSlotsForBundle,
 		Faults: []Fault{}, Failures: append([]string{}, t.missedBounds()...), Notes: []string{},
 	}
@@ -114,8 +116,9 @@ func (t *Tally) Summarize(last *record.Record, plan func(number uint64) *traffic
 	r.Timeline = t.timeline(length)
 	r.Chains, r.Aborted = t.Breakdown.finish(last.Network)
 	r.WorstWindow, r.WorstWindowFrom = t.Bundles.worstWindow(length)
-	for from := time.Duration(0); from < length; from += time.Second {
-		r.SlowestBundles = append(r.SlowestBundles, t.Bundles.times(from, from+time.Second).Max)
+	r.Seconds = t.seconds(length)
+	for _, second := range r.Seconds {
+		r.SlowestBundles = append(r.SlowestBundles, second.BundleFinal.Max)
 	}
 
 	all := t.Cells.sum(0, record.Never)

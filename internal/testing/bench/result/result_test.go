@@ -47,7 +47,8 @@ func play(outages []record.Outage, wait func(s *record.Submission) time.Duration
 			a.Fate, a.Error, a.Ended = record.Refused, rec.Code("overloaded"), s.Due+2*ms
 		} else {
 			a.Fate, a.Saved, a.Ended = record.Final, s.Due+10*ms, s.Due+took
-			a.Outcomes = rec.Outcomes.Add(record.Outcome{Slot: 7, Place: wire.Place{Slot: 4}})
+			a.Place.Slot = wire.Slot(1 + i/10)
+			a.Outcomes = rec.Outcomes.Add(record.Outcome{Slot: a.Place.Slot + 3, Place: a.Place})
 			if took == busy {
 				rec.Verdict(a).Cause = wire.Busy
 			}
@@ -253,4 +254,44 @@ func TestAHistogramRoundsUpByLittle(t *testing.T) {
 			require.LessOrEqual(t, pair[0]-pair[1], (pair[1]+bucketOffset)/512)
 		}
 	})
+}
+
+func TestEachSecondHasItsTimesAndWhatWasNotServed(t *testing.T) {
+	r := play(nil, func(s *record.Submission) time.Duration {
+		switch {
+		case s.Due >= 2900*ms && s.Due < 3050*ms: // in the sheets of both generators
+			return refused
+		case s.Due == 3500*ms:
+			return busy
+		case s.Due >= 39*time.Second:
+			return 50 * ms
+		}
+		return 20 * ms
+	})
+	require.Len(t, r.Seconds, 40)
+	require.Equal(t, Second{BundleFinal: Times{20, 20, 20, 20, 100}}, r.Seconds[1])
+	require.Equal(t, map[string]int{"refused:overloaded": 10}, r.Seconds[2].Unserved)
+	require.Equal(t, map[string]int{"refused:overloaded": 5, "aborted:busy": 1}, r.Seconds[3].Unserved)
+	require.EqualValues(t, 50, r.Seconds[39].BundleFinal.P99)
+	var table strings.Builder
+	require.NoError(t, r.WriteTable(&table))
+	require.Regexp(t, `due in second 3 +aborted:busy 1  refused:overloaded 5`, table.String())
+}
+
+func TestPacksLagByTheAgeOfWhatTheyLack(t *testing.T) {
+	// There are ten slots a second, each with 10 KB. One generator sends all.
+	played := func(samples ...PackSample) *Packs {
+		r := play([]record.Outage{}, func(*record.Submission) time.Duration { return 20 * ms })
+		r.AddPacks(40*time.Second, samples)
+		return r.Packs
+	}
+	p := played(PackSample{15 * time.Second, 100}, PackSample{16 * time.Second, 0}, PackSample{35 * time.Second, 200},
+		PackSample{36 * time.Second, 200}, PackSample{41 * time.Second, 400})
+	require.Equal(t, []float64{13.99, 4.99, 5.99, 23.99, 14.99}, []float64{p.Lags[13], p.Lags[14], p.Lags[15], p.Lags[33], p.Lags[34]})
+	require.Equal(t, []float64{19.99, 23.99, 0.5, 0.05}, []float64{p.LagAtEnd, p.MostLag, p.Share, p.MBs})
+
+	p = played(PackSample{time.Second, 0})
+	require.Equal(t, []float64{39.99, 0, 0}, []float64{p.LagAtEnd, p.Share, p.MBs})
+	require.Zero(t, played(PackSample{40 * time.Second, 400}).LagAtEnd)
+	require.Nil(t, played(), "no storage node has answered")
 }

@@ -35,10 +35,14 @@ func (r *Result) WriteTable(out io.Writer) error {
 		writeTimes(w, "wait of the clients (ms)", []Stage{{"watch", r.Watch}})
 	}
 	if len(r.Faults) > 0 {
-		r.writeSeconds(w)
+		r.writeSlowest(w)
 	}
+	r.writeUnserved(w)
 	if len(r.Phases) > 1 || r.Phases[0].Seconds > time.Minute.Seconds() {
 		r.writeTimeline(w)
+	}
+	if r.Packs != nil {
+		r.Packs.write(w)
 	}
 	if r.Cost != nil {
 		phases.Write(w, r.Steps)
@@ -52,19 +56,6 @@ func (r *Result) WriteTable(out io.Writer) error {
 		return err
 	}
 	return r.writeVerdict(out)
-}
-
-// writeSeconds shows which fault a stall belongs to.
-func (r *Result) writeSeconds(w io.Writer) {
-	const perRow = 10
-	fmt.Fprint(w, "\nthe slowest bundle of each second (ms)")
-	for second, wait := range r.SlowestBundles {
-		if second%perRow == 0 {
-			fmt.Fprintf(w, "\n  from %d s", second)
-		}
-		fmt.Fprintf(w, "\t%v", wait)
-	}
-	fmt.Fprintln(w)
 }
 
 func (r *Result) writeVerdict(w io.Writer) error {

@@ -14,12 +14,13 @@ type Tally struct {
 	Bundles                       series // valid and not exposed
 	Breakdown                     breakdown
 	Outcomes, ReadErrors          map[string]int
+	Unserved                      unserved
 	Saved                         int
 	SavedBytes                    int64
 	MostSlots, MostSlotsForBundle wire.Slot
 	Watched                       []watched // only with a crowd
 
-	savedByPage map[wire.Slot]int64
+	savedBySlot savedSlots
 	workload    *workload.Workload
 	schedule    workload.Schedule
 	held        []*record.Record
@@ -30,7 +31,7 @@ type Tally struct {
 func NewTally(w *workload.Workload, network *wire.Network) *Tally {
 	return &Tally{
 		Cells: newCells(w), Breakdown: newBreakdown(network), Outcomes: map[string]int{}, ReadErrors: map[string]int{},
-		workload: w, schedule: w.Schedule(),
+		Unserved: unserved{}, savedBySlot: savedSlots{}, workload: w, schedule: w.Schedule(),
 	}
 }
 
@@ -53,6 +54,7 @@ func (t *Tally) Merge(other *Tally) {
 	}
 	t.Bundles, t.Watched = append(t.Bundles, other.Bundles...), append(t.Watched, other.Watched...)
 	t.Breakdown.merge(&other.Breakdown)
+	t.Unserved.merge(other.Unserved)
 	for outcome, count := range other.Outcomes {
 		t.Outcomes[outcome] += count
 	}
@@ -80,10 +82,8 @@ func (t *Tally) submission(sheet *record.Record, s *record.Submission) {
 		t.Cells.at(e.final).Served++
 	}
 	if place, saved := sheet.SavedAt(s); saved {
-		if t.Saved++; t.savedByPage == nil {
-			t.savedByPage = map[wire.Slot]int64{}
-		}
-		t.savedByPage[pageOf(place.Slot)] += int64(s.Size)
+		t.Saved++
+		t.savedBySlot.add(place.Slot, int64(s.Size), e.saved)
 		t.SavedBytes += int64(s.Size)
 	}
 	if a := sheet.Resolved(s); a != nil {
@@ -102,12 +102,14 @@ func (t *Tally) submission(sheet *record.Record, s *record.Submission) {
 		outcome = "tight:" + outcome
 	}
 	if t.exposure.exposed(&s.Chains, s.Due, e.ended) {
-		t.Outcomes["exposed:"+outcome]++
-		return
+		outcome = "exposed:" + outcome
+	} else {
+		t.Breakdown.add(s, e, outcome)
+		t.time(c, s, e)
 	}
-	t.Outcomes[outcome]++
-	t.Breakdown.add(s, e, outcome)
-	t.time(c, s, e)
+	if t.Outcomes[outcome]++; e.final == record.Never {
+		t.Unserved.add(secondOf(s.Due), outcome, 1)
+	}
 }
 
 // time counts the waits of a submission that is not exposed.
