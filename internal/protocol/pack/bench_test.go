@@ -1,10 +1,8 @@
 package pack_test
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
@@ -86,11 +84,11 @@ func BenchmarkKept(b *testing.B) {
 			b.Logf("%d MB in submissions of %d bytes", saved/1e6, saved/400/load.slots)
 			build := func(name string, coding wire.Coding, edits ...func(*pack.Builder)) {
 				b.Run(name, func(b *testing.B) {
-					var h *holders
 					for b.SetBytes(int64(saved)); b.Loop(); {
-						h = s.build(b, coding, edits...)
+						_, err := s.buildInto(b, coding, discard, edits...)
+						require.NoError(b, err)
 					}
-					b.ReportMetric(float64(h.kept())/float64(saved), "kept/byte")
+					b.ReportMetric(float64(s.build(b, coding, edits...).kept())/float64(saved), "kept/byte")
 				})
 			}
 			build("7of12", sevenOfTwelve)
@@ -108,15 +106,10 @@ type namedCompressor struct {
 	compress func(plain, buffer []byte) []byte
 }
 
-// otherCompressors are for comparison. No reader takes S2.
+// otherCompressors are for comparison.
 func otherCompressors(b *testing.B) []namedCompressor {
-	others := []namedCompressor{
-		{"uncompressed", uncompressed},
-		{"s2", func(plain, buffer []byte) []byte {
-			return s2.EncodeBetter(slices.Grow(buffer, s2.MaxEncodedLen(len(plain))), plain)
-		}},
-	}
-	for _, level := range []zstd.EncoderLevel{zstd.SpeedDefault, zstd.SpeedBetterCompression} {
+	others := []namedCompressor{{"uncompressed", uncompressed}}
+	for _, level := range []zstd.EncoderLevel{zstd.SpeedFastest, zstd.SpeedDefault, zstd.SpeedBetterCompression} {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
 		require.NoError(b, err)
 		others = append(others, namedCompressor{"zstd-" + level.String(), encoder.EncodeAll})

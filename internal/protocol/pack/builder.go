@@ -1,8 +1,10 @@
 package pack
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -17,12 +19,16 @@ var errFinished = errors.New("the pack is finished")
 // Builder makes a pack from the log, in one pass. It holds the open frames, one row, and a few bytes for each frame and chunk.
 // After any error it is of no more use.
 //
-// It checks the order and the lengths of what it is given, and no digest. Its node must verify the result before it vouches.
+// It checks the order and the lengths of what it is given, and no digest. It also reads back each frame and the index, as a reader
+// would. So a node may vouch for a pack that it has built from blocks and sections which it had checked against its log.
+//
+// The same blocks and sections give the same pack, in one program.
 type Builder struct {
 	pack      wire.Pack
 	stripes   *striper
 	compress  compressor
 	buffer    []byte      // for the compressor
+	expanded  []byte      // the buffer, read back
 	open      []openFrame // by chain
 	openBytes int
 	index     frameList
@@ -60,7 +66,7 @@ func (b *Builder) AddBlock(block *wire.FinalBlock) error {
 func (b *Builder) Wanted() []Ref { return b.wanted }
 
 // Progress returns the slot of the last block, and the bytes of the frames that have ended.
-func (b *Builder) Progress() (last wire.Slot, bytes uint64) { return b.pack.Last, b.stripes.bytes }
+func (b *Builder) Progress() (last wire.Slot, ended uint64) { return b.pack.Last, b.stripes.bytes }
 
 // AddSection takes the first of the Wanted sections. It keeps no reference to the content.
 func (b *Builder) AddSection(content Content) error {
@@ -89,7 +95,13 @@ func (b *Builder) Finish() (*Built, error) {
 		return nil, err
 	}
 	b.pack.IndexBytes = uint32(len(index))
-	return b.stripes.finish(b.pack)
+	built, err := b.stripes.finish(b.pack)
+	if err != nil {
+		return nil, err
+	} else if _, err = DecodeIndex(&built.Pack, index); err != nil {
+		return nil, err
+	}
+	return built, nil
 }
 
 func (b *Builder) checkSlotIsWhole() error {
@@ -174,6 +186,20 @@ func (b *Builder) endFrame(chain wire.ChainID) error {
 	if b.buffer = b.compress(plain, b.buffer[:0]); len(b.buffer) < len(plain) {
 		stored = b.buffer
 	}
-	b.index = append(b.index, Frame{Chain: chain, First: frame.first, Stored: uint32(len(stored)), Plain: uint32(len(plain))})
+	listed := Frame{Chain: chain, First: frame.first, Stored: uint32(len(stored)), Plain: uint32(len(plain))}
+	if err := b.readBack(listed, stored, plain); err != nil {
+		return err
+	}
+	b.index = append(b.index, listed)
 	return b.stripes.write(stored)
+}
+
+// readBack keeps a fault of the compressor out of the pack.
+func (b *Builder) readBack(f Frame, stored, plain []byte) error {
+	b.expanded = slices.Grow(b.expanded, len(plain))
+	found, err := expand(f, stored, b.expanded)
+	if err == nil && !bytes.Equal(found, plain) {
+		return fmt.Errorf("%w: a frame of stream %d does not expand to its records", ErrUnsound, f.Chain)
+	}
+	return err
 }

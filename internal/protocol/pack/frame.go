@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 
 	"harborline.example/harborline/internal/protocol/wire"
@@ -25,12 +26,37 @@ type compressor func(plain, buffer []byte) []byte
 
 // newCompressor leaves out the checksum, since the pack's root covers every byte. The default level would keep 2% less, in three times the time.
 func newCompressor() (compressor, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(2*frameBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+	options := []zstd.EOption{
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2 * frameBytes), zstd.WithEncoderCRC(false),
+	}
+	whole, err := zstd.NewWriter(nil, append(options, zstd.WithAllLitEntropyCompression(true))...)
 	if err != nil {
 		return nil, err
 	}
-	return encoder.EncodeAll, nil
+	onlyRepeats, err := zstd.NewWriter(nil, append(options, zstd.WithAllLitEntropyCompression(false), zstd.WithNoEntropyCompression(true))...)
+	if err != nil {
+		return nil, err
+	}
+	return func(plain, buffer []byte) []byte {
+		if looksRandom(plain) {
+			return onlyRepeats.EncodeAll(plain, buffer)
+		}
+		return whole.EncodeAll(plain, buffer)
+	}, nil
+}
+
+// looksRandom reports whether a sample of some bytes is too even for a Huffman code to save a sixteenth. The library drops such a code,
+// but only after it has applied it, which is two thirds of its time.
+func looksRandom(plain []byte) bool {
+	const stretches, stretchBytes = 128, 64
+	var sample [stretches * stretchBytes]byte
+	if len(plain) < len(sample) {
+		return false
+	}
+	for i := range stretches {
+		copy(sample[i*stretchBytes:][:stretchBytes], plain[i*(len(plain)/stretches):])
+	}
+	return compress.ShannonEntropyBits(sample[:]) > 8*len(sample)*15/16
 }
 
 // decoder starts no goroutine, since it is given no stream. It writes no more than its buffer has room for.

@@ -221,20 +221,23 @@ func (h *holders) reader(t testing.TB, source pack.Source) *pack.Reader {
 }
 
 func (s *story) build(t testing.TB, coding wire.Coding, edits ...func(*pack.Builder)) *holders {
-	return keep(t, func(sink pack.Sink) (*pack.Built, error) {
-		b, err := pack.NewBuilder(coding, sink)
-		require.NoError(t, err)
-		for _, edit := range edits {
-			edit(b)
+	return keep(t, func(sink pack.Sink) (*pack.Built, error) { return s.buildInto(t, coding, sink, edits...) })
+}
+
+// buildInto leaves a step's error to Finish, which returns the first.
+func (s *story) buildInto(t testing.TB, coding wire.Coding, sink pack.Sink, edits ...func(*pack.Builder)) (*pack.Built, error) {
+	b, err := pack.NewBuilder(coding, sink)
+	require.NoError(t, err)
+	for _, edit := range edits {
+		edit(b)
+	}
+	for _, block := range s.blocks {
+		_ = b.AddBlock(block)
+		for _, ref := range b.Wanted() {
+			_ = b.AddSection(s.contents[ref])
 		}
-		for _, block := range s.blocks {
-			require.NoError(t, b.AddBlock(block))
-			for _, ref := range b.Wanted() {
-				require.NoError(t, b.AddSection(s.contents[ref]))
-			}
-		}
-		return b.Finish()
-	})
+	}
+	return b.Finish()
 }
 
 func (s *story) verify(t testing.TB, h *holders) error {
