@@ -3,6 +3,7 @@ package disklog
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,9 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 		return err
 	})
 }
+
+// Uncache frees the memory that holds a synced file which will seldom be read, so that the system uses the same pages for the next.
+func Uncache(file vfs.File) { uncache(file, math.MaxInt64) }
 
 // ReadFile returns what WriteFile wrote. IsDamage tells whether an error says that it is lost or was never
 // written. For a missing file it also wraps fs.ErrNotExist.

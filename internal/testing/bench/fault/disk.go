@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/testing/bench/proc"
 )
 
@@ -91,6 +92,8 @@ func (c *diskCopy) fill(from string, open func(fs.FileInfo) bool, ready map[stri
 		}
 		to := filepath.Join(c.dir, path[len(from):])
 		switch early, ok := ready[path]; {
+		case path == filepath.Join(from, node.DraftsDir): // a start deletes it, and its files change after they are closed
+			return filepath.SkipDir
 		case file.IsDir():
 			return os.MkdirAll(to, 0o700)
 		case ok && unchanged(early.of, file):
