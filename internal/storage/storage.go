@@ -120,7 +120,7 @@ func Start(cfg node.Config) (node.Core, error) {
 
 	var err error
 	n.log, err = disklog.OpenArchived(cfg, shardsName, disklog.Options{
-		ZeroAhead: zeroAhead, SparesDir: cfg.FS.PathJoin(cfg.Dir, node.DraftsDir), Renumbering: func() error { return removeIndex(cfg) },
+		ZeroAhead: zeroAhead, Renumbering: func() error { return removeIndex(cfg) },
 	})
 	if err != nil {
 		return nil, err
@@ -307,7 +307,6 @@ func (n *Node) tick() {
 	n.reviewArchiveNeed()
 	n.salvageStep()
 	n.compact()
-	n.log.ShedSpares(n.cfg.Env, n.room)
 	n.packs.Tick()
 	n.observe()
 }

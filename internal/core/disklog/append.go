@@ -194,11 +194,11 @@ func (l *Log) roll() error {
 		}
 	}
 	next := l.End().Segment() + 1
-	t, salt, err := l.segments.create(next)
+	file, salt, err := l.segments.create(next)
 	if err != nil {
 		return l.refuseOrFail(err)
 	}
-	l.tail, l.salt = t, salt
+	l.tail, l.salt = newTail(file), salt
 	l.sealed = false
 	l.end.Store(uint64(next.Start()))
 	return nil

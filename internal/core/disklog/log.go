@@ -74,9 +74,6 @@ type Options struct {
 	Copied bool
 	// Beside is another log in the same archive. Its files show that the archive answers while none of this log's does.
 	Beside *Log
-	// SparesDir, unless it is empty, takes the files of segments that go, for later ones (spares.go). The owner must empty it at each
-	// start, before any segment goes, and call ShedSpares.
-	SparesDir string
 
 	archive *metered
 	eras    eras
@@ -144,8 +141,6 @@ func (l *Log) SegmentBytes() int { return l.opts.SegmentBytes }
 func (l *Log) Sparse(segment Segment, bytes uint64) bool {
 	if 2*bytes >= uint64(l.opts.SegmentBytes) {
 		return false
-	} else if segment == l.End().Segment() { // its file may be a spare's, and so as long from the start
-		return l.dueToRoll()
 	}
 	r, err := l.segments.acquire(segment, false)
 	if err != nil {

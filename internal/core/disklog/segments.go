@@ -27,7 +27,6 @@ type segments struct {
 	archive     *metered  // or nil
 	copied      bool      // as in Options
 	beside      *segments // of Options.Beside, or nil
-	spares      spares
 	catalog     catalog
 	searches    searches
 	inheritance inheritance
@@ -59,7 +58,6 @@ func openSegments(fs vfs.FS, dir string, opts Options) (s *segments, twins []seg
 		return nil, nil, err
 	}
 	s = &segments{fs: fs, dir: dir, archive: opts.archive, copied: opts.Copied, onDisk: map[Segment]identity{}}
-	s.spares.fs, s.spares.dir = fs, opts.SparesDir
 	s.catalog.eras, s.searches.noGuessing, s.searches.keptErasOnly = opts.eras, opts.NoGuessing, opts.KeptErasOnly
 	if opts.Beside != nil {
 		s.beside = opts.Beside.segments
@@ -92,31 +90,18 @@ func (s *segments) list() []Segment {
 	return slices.Sorted(maps.Keys(s.onDisk))
 }
 
-func (s *segments) create(segment Segment) (*tail, uint32, error) {
+func (s *segments) create(segment Segment) (vfs.File, uint32, error) {
 	// Nothing but checksums and names depend on the salt, so a seeded run still replays.
 	id := identity{salt: rand.Uint32(), version: formatVersion, era: s.catalog.eras.present()}
-	file, allocated, err := s.spares.reuse(s.path(segment, id))
-	if file == nil && err == nil {
-		file, err = s.newFile(s.path(segment, id))
-	}
+	file, err := s.fs.Create(s.path(segment, id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, err
 	}
-	s.add(segment, id)
-	t := newTail(file)
-	t.allocated = allocated
-	return t, id.salt, nil
-}
-
-func (s *segments) newFile(path string) (vfs.File, error) {
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
 	if err := durable.SyncDir(s.fs, s.dir); err != nil {
-		return nil, errors.Join(err, file.Close(), s.fs.Remove(path))
+		return nil, 0, errors.Join(err, file.Close(), s.fs.Remove(s.path(segment, id)))
 	}
-	return file, nil
+	s.add(segment, id)
+	return file, id.salt, nil
 }
 
 // add takes a file for the newest segment.
@@ -248,7 +233,7 @@ func (s *segments) remove(segment Segment, went listing) error {
 		s.unlist(i)
 	}
 	s.mu.Unlock()
-	if err := s.spares.retire(s.path(segment, id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.fs.Remove(s.path(segment, id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := durable.SyncDir(s.fs, s.dir); !IsShortage(err) {

@@ -1,7 +1,6 @@
 package disklog
 
 import (
-	"errors"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,23 +51,6 @@ func setDirect(file vfs.File, direct bool) error {
 // allocate gives a file blocks that read as zeros, and makes it long enough for them.
 func allocate(file vfs.File, offset, length int64) error {
 	return unix.Fallocate(int(file.Fd()), 0, offset, length)
-}
-
-// zeroIfAlone has a file read as zeros, keeps its blocks, and returns its length. It fails if the file has another name, or is open
-// elsewhere, which is when Linux refuses a lease for writing (fcntl(2)).
-func zeroIfAlone(file vfs.File) (int64, error) {
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
-		return 0, err
-	} else if stat.Nlink != 1 || !suitsDirect(file) {
-		return 0, errors.ErrUnsupported
-	}
-	for _, lease := range []int{unix.F_WRLCK, unix.F_UNLCK} {
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, lease); err != nil {
-			return 0, err
-		}
-	}
-	return stat.Size, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, stat.Size)
 }
 
 // useHugePages asks for them for some memory, which holds only zeros. Only speed depends on it.

@@ -18,5 +18,4 @@ func disableReadAhead(vfs.File)             {}
 func suitsDirect(vfs.File) bool             { return false }
 func setDirect(vfs.File, bool) error        { return errors.ErrUnsupported }
 func allocate(vfs.File, int64, int64) error { return errors.ErrUnsupported }
-func zeroIfAlone(vfs.File) (int64, error)   { return 0, errors.ErrUnsupported }
 func useHugePages([]byte)                   {}

@@ -30,8 +30,6 @@ type tail struct {
 	synced int64 // its durable length, in whole blocks
 	filled int64 // from the end up to here it has blocks that read as zeros
 	stale  int64 // up to here it may hold parts of an append that found the disk full
-	// allocated is the length that the file had as a spare.
-	allocated int64
 
 	canDirect bool
 	direct    bool // writes pass the system's cache by, and must be whole blocks from aligned memory
@@ -75,7 +73,7 @@ func (t *tail) zerosAfter(from, to int64, zeroAhead int) int64 {
 
 // allocateAfter prepares room for more direct writes like this one, up to a limit. Only speed depends on it.
 func (t *tail) allocateAfter(from, to, limit int64) {
-	length := max(min((to-from)*allocateRatio, limit-to, maxAllocateBytes), t.allocated-to)
+	length := min((to-from)*allocateRatio, limit-to, maxAllocateBytes)
 	if t.direct && !inMemory(t) && to >= t.filled && length > 0 && allocate(t, to, length) == nil {
 		t.filled = to + length
 	}

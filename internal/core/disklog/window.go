@@ -1,7 +1,6 @@
 package disklog
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -13,8 +12,6 @@ const (
 	// as bad too.
 	maxBadBlocks = 8
 )
-
-var zeroBlock [diskBlockBytes]byte
 
 // window reads a segment in large steps. Blocks that the disk refuses read as zeros, so that they cost only the records
 // in them.
@@ -109,8 +106,6 @@ func (w *window) parse(at Position) (Entry, header) {
 		for ; next.offset() < w.size && w.err == nil; next++ {
 			if _, ok := w.header(next); ok {
 				break
-			} else if next%diskBlockBytes == 0 && bytes.Equal(w.bytes(next.offset(), diskBlockBytes), zeroBlock[:]) {
-				next += diskBlockBytes - headerBytes // zeros are never a header
 			}
 		}
 		return Entry{At: at, Next: next, Damage: ErrCorrupt}, header{}

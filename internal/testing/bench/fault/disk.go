@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/testing/bench/proc"
 )
 
@@ -92,8 +91,6 @@ func (c *diskCopy) fill(from string, open func(fs.FileInfo) bool, ready map[stri
 		}
 		to := filepath.Join(c.dir, path[len(from):])
 		switch early, ok := ready[path]; {
-		case path == filepath.Join(from, node.DraftsDir): // a start deletes it, and its files change after they are closed
-			return filepath.SkipDir
 		case file.IsDir():
 			return os.MkdirAll(to, 0o700)
 		case ok && unchanged(early.of, file):
