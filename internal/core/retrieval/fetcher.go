@@ -82,6 +82,7 @@ type Want struct {
 	done       func(data []byte, hold []wire.IndexedShard) // nil once the want has ended
 	rests      int
 	everyShard bool
+	ownShard   bool     // it is for the shards that this node should hold
 	attempt    *attempt // nil unless in flight
 }
 
@@ -158,7 +159,9 @@ func (f *Fetcher) FetchProven(
 func (f *Fetcher) FetchShard(
 	batch Batch, ref wire.SectionRef, done func(hold []wire.IndexedShard),
 ) *Want {
-	return f.want(batch, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
+	w := f.want(batch, ref, func(_ []byte, hold []wire.IndexedShard) { done(hold) })
+	w.ownShard = true
+	return w
 }
 
 func (f *Fetcher) want(
@@ -234,10 +237,13 @@ func (f *Fetcher) step() {
 	if f.window.bytes == 0 {
 		f.window = newWindow(f.cfg.Reach(f.cfg.Network.Storage()))
 	}
-	for starts := f.mayStart(); starts && len(f.waiting) > 0 && f.flight < f.window.bytes; {
+	for starts, now := f.mayStart(), f.cfg.Now(); starts && len(f.waiting) > 0 && f.flight < f.window.bytes; {
 		w := f.waiting[0]
 		if f.waiting[0], f.waiting = nil, f.waiting[1:]; w.done != nil {
-			w.attempt = &attempt{began: f.cfg.Now(), needed: int(w.coding.Needed)}
+			w.attempt = &attempt{
+				began: now, needed: int(w.coding.Needed),
+				shards: make([]wire.IndexedShard, 0, w.coding.Needed), from: make([]*source, 0, w.coding.Needed),
+			}
 			f.flight += w.cost()
 			f.touch(w)
 		}
@@ -384,7 +390,7 @@ func (f *Fetcher) rebuild(wants []*Want) {
 	_, own := f.cfg.Network.Position(f.cfg.Self.Index)
 	f.cfg.Work(func() {
 		for i := range jobs {
-			if job := &jobs[i]; f.cfg.Self.Role == wire.RoleStorage {
+			if job := &jobs[i]; job.want.ownShard {
 				job.rebuilt, job.hold = dispersal.RebuildShard(job.want.coding, job.want.ref, job.shards, own)
 			} else {
 				job.rebuilt = dispersal.Rebuild(job.want.coding, job.want.ref, job.shards)
