@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/harborline/internal/base/cputime"
@@ -87,7 +86,7 @@ func startWith(cfg transport.Config, dir string, start node.Start, link func(*Ho
 	h.Do(func() {
 		h.core, err = start(node.Config{
 			Env: h, Self: cfg.Self, Key: cfg.Key, Network: cfg.Network, Log: cfg.Log, Metrics: cfg.Metrics,
-			FS: vfs.Default, Dir: dir, Crowded: cputime.Crowded, Spare: cputime.Spare, Slack: cputime.Slack,
+			FS: disks, Dir: dir, Crowded: cputime.Crowded, Spare: cputime.Spare, Slack: cputime.Slack,
 		})
 		if err != nil {
 			h.Stop(err)
