@@ -156,7 +156,7 @@ func (f *fleet) rankOf(r route, l *link) int {
 //
 // A request that leaves a slow home turns to a near gateway if one is sound, since a far one might be slower still.
 func (f *fleet) choose(r route, from int, now time.Duration) (best *link, rank int) {
-	if from <= 1 && r.home != nil && now < r.home.leftUntil {
+	if from <= 1 && r.home != nil && r.home.avoids(r, now) {
 		for i := 1; i < len(f.links); i++ {
 			if l := f.choice(r, i); l.condition(now) == sound && slices.Contains(f.usual(), l) {
 				return l, i

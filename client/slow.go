@@ -23,6 +23,8 @@ const (
 	stutterOneIn, lagOneIn = 4, 2
 	// More than mostMoved requests at one gateway are a backlog, which another would not get through sooner.
 	mostMoved = 4096
+	// A gateway that returns gets its routes back in returnSteps, over the least penalty.
+	returnSteps = 8
 )
 
 // slowPenalty is how long evidence counts. It grows for a gateway that lags again soon after the client's return, since it may be
@@ -35,6 +37,7 @@ type slowness struct {
 	stuttersUntil, lagsUntil time.Duration
 	relapses                 int
 	leftUntil                time.Duration // zero unless it is avoided
+	warmAt                   time.Duration // when its return is over
 }
 
 func (s *slowness) noteLag(now time.Duration) {
@@ -45,6 +48,22 @@ func (s *slowness) noteLag(now time.Duration) {
 		s.relapses++
 	}
 	s.lagsUntil = now + slowPenalty.Pause(s.relapses)
+}
+
+// noteReturn takes a gateway that has spoken after it could not be reached. It may have only just started, beside much else on its
+// machine, and knows nothing of what the chains can take. So if another has served all the while, it gets its routes back in steps.
+func (d *dispatcher) noteReturn(l *link, now time.Duration) {
+	served := func(other *link) bool { return other.socket.Load() != nil && other.connected && other.since < l.since }
+	if f := d.fleet(); f.busy && slices.ContainsFunc(f.usual(), served) {
+		l.warmAt = now + slowPenalty.Least
+	}
+	l.connected, l.since = true, now
+}
+
+// avoids reports whether a route should turn from this gateway, which is its home.
+func (s *slowness) avoids(r route, now time.Duration) bool {
+	later := time.Duration(returnSteps - r.step%returnSteps)
+	return now < s.leftUntil || now < s.warmAt-slowPenalty.Least*later/returnSteps
 }
 
 // judgeSlowness is one check of all gateways.
@@ -68,6 +87,8 @@ func (d *dispatcher) judgeSlowness(now time.Duration) {
 			lost++
 		case now < l.lagsUntil:
 			lagging++
+		case now < l.warmAt: // so it is given no other's work
+			lost++
 		case now < l.stuttersUntil:
 			slow++
 		}

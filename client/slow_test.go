@@ -49,6 +49,8 @@ type slowWorld struct {
 	slowScenario
 	t     *testing.T
 	began time.Time
+	// refuses has the gateway that pauses take no stream meanwhile, as one that is down.
+	refuses bool
 
 	mu        sync.Mutex
 	calls     map[wire.ID]*slowCall
@@ -107,7 +109,9 @@ func (w *slowWorld) play() (calls []*slowCall) {
 	w.began = time.Now()
 	var open sync.WaitGroup
 	for i := range w.Lasts / 10 {
-		gateways[w.Pause.Gateway].frozen.Store(10*i >= w.Pause.From && 10*i < w.Pause.Until)
+		paused := 10*i >= w.Pause.From && 10*i < w.Pause.Until
+		gateways[w.Pause.Gateway].frozen.Store(paused)
+		gateways[w.Pause.Gateway].down.Store(paused && w.refuses)
 		chain, signer := fmt.Sprint("chain-", w.Chains[i%len(w.Chains)]), i%cmp.Or(w.Signers, 101)
 		s, err := client.Build(network, client.Draft{Legs: []client.Leg{{Chain: chain, Method: "call"}}}, client.NewKey(client.Seed{9, byte(signer)}))
 		require.NoError(t, err)
@@ -136,26 +140,46 @@ func TestTheSharedScenariosOfSlowGateways(t *testing.T) {
 	require.NotEmpty(t, file.Scenarios)
 	for _, scenario := range file.Scenarios {
 		run(t, scenario.Name, func(t *testing.T) {
-			w := &slowWorld{slowScenario: scenario, t: t, calls: map[wire.ID]*slowCall{}, lastSaved: map[string]int{}}
-			calls := w.play()
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			for _, check := range scenario.Checks {
-				stretch := calls[check.From/10 : check.Until/10]
-				percent := func(such func(*slowCall) bool) float64 {
-					return 100 - 100*float64(len(slices.DeleteFunc(slices.Clone(stretch), such)))/float64(len(stretch))
-				}
-				if check.Slow != nil {
-					assert.LessOrEqual(t, percent(func(c *slowCall) bool { return c.slow }), float64(*check.Slow), "slow from %d", check.From)
-				}
-				if check.Copied != nil {
-					assert.LessOrEqual(t, percent(func(c *slowCall) bool { return c.copies > 1 }), float64(*check.Copied), "copied from %d", check.From)
-				}
-				if at := check.FirstAt; at != nil {
-					got := percent(func(c *slowCall) bool { return c.firstAt == at.Gateway })
-					assert.True(t, got >= float64(at.Least) && got <= float64(at.Most), "from %d, gateway %d got %.1f%%", check.From, at.Gateway, got)
-				}
-			}
+			(&slowWorld{slowScenario: scenario, t: t}).check()
 		})
+	}
+}
+
+func TestAGatewayThatReturnsGetsItsWorkBackInSteps(t *testing.T) {
+	const away = `"gateways": 3, "chains": [1], "lasts": 17000, "pause": {"gateway": 0, "from": 500, "until": 10000}`
+	for name, rest := range map[string]string{
+		"it is prompt": `"checks": [
+			{"from": 10000, "until": 12000, "first_at": {"gateway": 0, "least": 1, "most": 20}},
+			{"from": 16000, "until": 17000, "first_at": {"gateway": 0, "least": 40, "most": 60}}]`,
+		"another lags meanwhile": `"faults": [{"at": [1], "from": 9000, "until": 13000, "saved": 220, "proven": 235}], "checks": [
+			{"from": 10000, "until": 12000, "first_at": {"gateway": 0, "most": 20}}]`,
+	} {
+		var scenario slowScenario
+		require.NoError(t, json.Unmarshal([]byte("{"+away+","+rest+"}"), &scenario))
+		run(t, name, func(t *testing.T) { (&slowWorld{slowScenario: scenario, t: t, refuses: true}).check() })
+	}
+}
+
+func (w *slowWorld) check() {
+	t := w.t
+	w.calls, w.lastSaved = map[wire.ID]*slowCall{}, map[string]int{}
+	calls := w.play()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, check := range w.Checks {
+		stretch := calls[check.From/10 : check.Until/10]
+		percent := func(such func(*slowCall) bool) float64 {
+			return 100 - 100*float64(len(slices.DeleteFunc(slices.Clone(stretch), such)))/float64(len(stretch))
+		}
+		if check.Slow != nil {
+			assert.LessOrEqual(t, percent(func(c *slowCall) bool { return c.slow }), float64(*check.Slow), "slow from %d", check.From)
+		}
+		if check.Copied != nil {
+			assert.LessOrEqual(t, percent(func(c *slowCall) bool { return c.copies > 1 }), float64(*check.Copied), "copied from %d", check.From)
+		}
+		if at := check.FirstAt; at != nil {
+			got := percent(func(c *slowCall) bool { return c.firstAt == at.Gateway })
+			assert.True(t, got >= float64(at.Least) && got <= float64(at.Most), "from %d, gateway %d got %.1f%%", check.From, at.Gateway, got)
+		}
 	}
 }

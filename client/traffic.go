@@ -111,7 +111,9 @@ func (d *dispatcher) hear(l *link, reply *frame.Reply, to *addressees) {
 		l.received, l.arrivingSince = socket.Received(), 0
 	}
 	l.hear()
-	l.connected, l.probed = true, false
+	if l.probed = false; !l.connected {
+		d.noteReturn(l, now)
+	}
 	l.sendHeld()
 	for _, saved := range reply.Saved {
 		for _, tag := range saved.Tags {
@@ -296,6 +298,9 @@ func (d *dispatcher) connecting(l *link, hangUp context.CancelCauseFunc) (ping u
 func (d *dispatcher) disconnected(l *link, why error, answersCalls bool) {
 	now := d.lock()
 	defer d.unlock()
+	if l.connected {
+		l.since = now
+	}
 	l.connected, l.failure, l.absence, l.answersCalls = false, why, unreachable(why), answersCalls
 	l.arrivingSince = 0
 	for tag := range l.earlier {
