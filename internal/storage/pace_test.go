@@ -97,3 +97,30 @@ func TestACrowdedNodeMakesUpSlowlyForWhatItHasOnlyMissed(t *testing.T) {
 	r.load(time.Second)
 	require.InEpsilon(t, leastMissedRate/size, repaired(), 0.25)
 }
+
+// It is not ready without those batches, but their certificates' signers all have them.
+func TestANodeThatWasDownMakesUpForItOnlyWhileTheLogKeepsItsPace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	t.Parallel()
+	r := newRig(t, 1)
+	r.load(3 * time.Second)
+	const batches, size = 96, 1 << 20
+	r.nodes[0].Kill()
+	for range batches {
+		r.send(r.seal(size), span(1, 12)...)
+	}
+	r.load(time.Second)
+	r.beat, r.nodes[0].Crowded = wire.MaxStretch*network.Params.SlotInterval(), true
+	require.NoError(t, r.nodes[0].Start())
+	repaired := func() int { return r.metric(0, "repaired_batches_total") }
+	for repaired() == 0 {
+		r.load(slotEvery)
+	}
+	r.load(time.Second)
+	require.InEpsilon(t, leastMissedRate/size, repaired(), 0.25)
+	r.beat = network.Params.SlotInterval()
+	r.load(repairRamp + 2*time.Second)
+	require.True(t, r.core(0).Ready(), "the least rate would take twice as long")
+}

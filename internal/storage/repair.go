@@ -153,8 +153,11 @@ func (n *Node) roomToCopy() bool {
 
 func (n *Node) fetch(job *repair) {
 	n.repairs.bytes += job.header.Length()
-	n.repairs.pace.observe(n.cfg.Crowded(), true, n.cfg.Now())
-	n.repairs.pace.charge(job.header, n.needs(job.debt), n.cfg.Now())
+	pace, now := &n.repairs.pace, n.cfg.Now()
+	if n.cfg.Crowded() {
+		pace.slowed = now
+	}
+	pace.charge(job.header, n.lostCopy(job.debt) || (n.needs(job.debt) && pace.logKeepsPace(now)), now)
 	job.pieces, job.missing = make([]piece, len(job.header.Sections)), len(job.header.Sections)
 	batch := retrieval.Batch{Slot: job.slot, Root: job.root, Coding: job.header.Coding}
 	for i, ref := range job.header.Sections {
@@ -197,9 +200,10 @@ func (n *Node) pay(d debt, encode func(*label) []byte) {
 }
 
 // needs reports whether a debt keeps the node from being ready.
-func (n *Node) needs(d debt) bool {
-	return d.lost || d.slot <= max(n.standing.rebuildTo, n.standing.missedTo)
-}
+func (n *Node) needs(d debt) bool { return n.lostCopy(d) || d.slot <= n.standing.missedTo }
+
+// lostCopy reports whether a debt's batch may have fewer holders than its certificate names.
+func (n *Node) lostCopy(d debt) bool { return d.lost || d.slot <= n.standing.rebuildTo }
 
 func (r *repairs) end(job *repair) {
 	for _, want := range job.wants {
