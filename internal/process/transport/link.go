@@ -15,6 +15,8 @@ const (
 	// maxQueuedBytes bounds what waits for one link. Later messages are dropped. It is four seconds of a gateway's
 	// shards at four times the peak load, and more than the largest frame.
 	maxQueuedBytes = 48 << 20
+	// maxWaitingInVain bounds it for a peer that could not be reached. That has room for the questions of a start, but not for data.
+	maxWaitingInVain = 64 << 10
 	// checkEvery is how often a connection that is being written to is checked for a peer that has vanished.
 	checkEvery = 250 * time.Millisecond
 	// keyBytes is how much a connection sends before it is replaced. AES-GCM is safe for about three times that under
@@ -104,6 +106,16 @@ func (l *link) flush(now time.Time) bool {
 	clear(l.unwritten)
 	l.unwritten = l.unwritten[:0]
 	return true
+}
+
+// inVain reports whether a message would most likely be encoded and kept only to be dropped: the last attempt to connect has failed,
+// enough waits for the next, and the peer has not shown up since. While a zone is out, that is two fifths of what a gateway sends.
+func (l *link) inVain() bool {
+	if l.failures == 0 || len(l.waiting) < maxWaitingInVain {
+		return false
+	}
+	prompt := l.transport.links[linkID{l.peer, Prompt}]
+	return prompt == nil || prompt.newest == nil
 }
 
 // send needs a connection.

@@ -131,6 +131,10 @@ func (t *Transport) send(class Class, own wire.ChainID, m wire.Message, encoded 
 		if t.isSelf(seat) {
 			continue
 		}
+		l := t.link(seat, class)
+		if l.inVain() {
+			continue
+		}
 		if chain := max(own, seat.Chain); out.frame == nil || chain != framed {
 			frame := t.frames.add(m, encoded, chain)
 			if len(frame) > lengthBytes+wire.MaxFrameBytes {
@@ -139,7 +143,6 @@ func (t *Transport) send(class Class, own wire.ChainID, m wire.Message, encoded 
 			}
 			out, framed = outgoing{frame, isUrgent(class, m, len(frame))}, chain
 		}
-		l := t.link(seat, class)
 		if len(l.unwritten) == 0 {
 			t.dirty = append(t.dirty, l)
 		}

@@ -145,6 +145,22 @@ func TestALinkReturnsWithItsPeer(t *testing.T) {
 	listener.Close()
 }
 
+func TestDataDoesNotPileUpForAPeerThatCannotBeReached(t *testing.T) {
+	listener := listen(t, fmt.Sprint("127.0.0.1:", localnettest.Ports(t)))
+	network := networkWithReceiverOn(listener)
+	listener.Close()
+	from := open(t, network, sim.Key(sender), listen(t, "127.0.0.1:0"))
+	push := &wire.Push{Section: make([]byte, 64<<10)}
+	from.send(push)
+	require.Eventually(t, func() bool { return from.hasDropped(t) }, patience, time.Millisecond)
+
+	defer listen(t, listener.Addr().String()).Close() // the next attempt hangs in its handshake
+	for range 100 {
+		from.Do(func() { from.Send(push, receiver) })
+	}
+	require.Less(t, from.counted(t, "harborline_link_sent_messages_total"), 10.0)
+}
+
 // pair returns two ends with a working link.
 func pair(t *testing.T) (from, to end) {
 	listener := listen(t, "127.0.0.1:0")
