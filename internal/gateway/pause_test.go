@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/refusal"
+	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // The gateway has unsaved work when it freezes. On waking it finds calls that came before any slot, and more calls come
@@ -46,5 +47,29 @@ func TestAGatewayThatWakesInAnOutageSoonSaysSo(t *testing.T) {
 	for range 20 { // its own long sleeps are no pauses
 		require.Equal(t, refusal.Unavailable, w.await(0, w.send(add(1))).Refusal.Code)
 		w.Run(1700 * time.Millisecond)
+	}
+}
+
+// A pause of over a second would otherwise count as an outage.
+func TestAGatewayAllowsForThePausesOfAMachineThatABareQuorumNeeds(t *testing.T) {
+	for name, layer := range map[string]func(*wire.Network) *wire.Committee{
+		"storage": (*wire.Network).Storage, "sequencers": (*wire.Network).Sequencers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			members := layer(w.Network)
+			for _, id := range members.Nodes[members.Quorum:] {
+				w.Node(id).Isolated = true
+			}
+			stream := func(d time.Duration) []*attempt { return w.stream(d, 10*time.Millisecond, add(1)) }
+			attempts, needed := stream(2*time.Second), w.Node(members.Nodes[0])
+			for _, pause := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond} {
+				needed.Pause()
+				attempts = append(attempts, stream(pause)...)
+				needed.Resume()
+				attempts = append(attempts, stream(200*time.Millisecond)...)
+			}
+			w.commits(5*time.Second, attempts...)
+		})
 	}
 }

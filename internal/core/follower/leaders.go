@@ -36,6 +36,11 @@ func (f *Follower) inTurn(count int) (leaders []wire.NodeID) {
 // Skips reports whether a sequencer's turns to lead are passed over.
 func (f *Follower) Skips(sequencer wire.NodeID) bool { return f.pace.Skipped.Has(sequencer.Index) }
 
+// BareQuorum reports whether as many sequencers are passed over as may be absent.
+func (f *Follower) BareQuorum() bool {
+	return f.pace.Skipped.Count() >= max(f.cfg.Network.Sequencers().Absent, 1)
+}
+
 // Leader is where a new report share should go: to the next leader if that is known, and otherwise to Source.
 // Either passes it on if another leads. Resends go to more.
 func (f *Follower) Leader() wire.NodeID {

@@ -41,11 +41,12 @@ type Control struct {
 	gate     gate
 	window   window
 	saving   timing.Estimate
-	moved    time.Time // when something was last saved, or nothing was unsaved
-	stood    time.Time // when a wait of over mostInStage for that last ended
-	parked   int       // the cost that is
-	chains   []*chain  // by wire.ChainID, so the first is nil
-	awake    []*chain  // those that are not at rest, or have only just come to it
+	moved    time.Time     // when something was last saved, or nothing was unsaved
+	pause    time.Duration // see pauseAt; as of moved
+	stood    time.Time     // when a wait of over mostInStage for that last ended
+	parked   int           // the cost that is
+	chains   []*chain      // by wire.ChainID, so the first is nil
+	awake    []*chain      // those that are not at rest, or have only just come to it
 	accounts map[Caller]*account
 	swept    time.Time // when callers were last forgotten
 
@@ -112,8 +113,7 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 		chain.reported(slot, report.Slot)
 		c.release(chain, min(chain.ran, chain.unfollowed), now)
 	}
-	// Saving takes about three round trips and two slots, and so does the way from there to final.
-	c.window.own = 3*c.view.RoundTrip + 2*c.view.Interval
+	c.window.own = c.ownDelay(now)
 	c.window.adjust(now, c.view.LinesFull)
 	c.shedding = c.shedding[:0]
 	bounds := lagBoundsOf(params, c.view.RoundTrip)
@@ -128,6 +128,23 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	}
 	c.forgetCallers(now)
 	c.changed = true
+}
+
+// ownDelay is what saving takes without a queue: about three round trips and two slots. So does the way from there to final.
+//
+// While a quorum has no member to spare, as without a zone, the log stands whenever one machine does. It then takes all that has
+// waited at once, so a narrower window would only refuse work. Slots then count as being as far apart as those pauses.
+func (c *Control) ownDelay(now time.Time) time.Duration {
+	apart := c.view.Interval
+	if c.view.BareQuorum {
+		apart = max(apart, c.pauseAt(now))
+	}
+	return 3*c.view.RoundTrip + 2*apart
+}
+
+// pauseAt is the longest time for which work has lately waited with nothing being saved. It is forgotten as slowly as patience grows.
+func (c *Control) pauseAt(now time.Time) time.Duration {
+	return c.pause - now.Sub(c.moved).Abs()/patienceDivisor
 }
 
 // tellDelays gives a chain's window the network's present delays.
@@ -200,7 +217,7 @@ func (c *Control) Stop(id wire.ChainID) *refusal.Error {
 // Admit takes the claims of a submission that Wait or Release has let go.
 func (c *Control) Admit(claims []Claim, now time.Time) {
 	if c.window.held == 0 {
-		c.moved = now
+		c.pause, c.moved = c.pauseAt(now), now
 	}
 	for i, claim := range claims {
 		f, cost := c.flowOf(claim), claim.cost()
@@ -291,6 +308,7 @@ func (c *Control) Saved(claims []Claim, admitted, now time.Time) {
 	if c.saving.Observe(took); now.Sub(c.moved) > mostInStage+c.window.own {
 		c.stood = now
 	}
+	c.pause = max(c.pauseAt(now), min(now.Sub(c.moved), stalledAfter))
 	c.moved, c.changed = now, true
 }
 

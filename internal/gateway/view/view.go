@@ -29,6 +29,8 @@ type View struct {
 	RoundTrip time.Duration
 	// Wide is set if the sequencers are far apart.
 	Wide bool
+	// BareQuorum is set while so many storage nodes or sequencers are out that each of the others is needed.
+	BareQuorum bool
 	// LinesFull is set while the lines to far storage nodes lose packets for lack of room.
 	LinesFull bool
 	// Nearest is the sequencer from which slots come.
