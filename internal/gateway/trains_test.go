@@ -123,25 +123,6 @@ func (w *world) underLoad() (l *trainLog, beats int) {
 	return l, int((w.Elapsed() - began) / w.Network.Params.SlotInterval())
 }
 
-func TestALeanTrainRunsOnlyVerdictsAhead(t *testing.T) {
-	w := newWorld(t, shippedSlots)
-	for _, n := range w.Nodes() {
-		n.Occupied = true
-	}
-	l, beats := w.underLoad()
-	deciding := 0
-	for view, p := range l.blocks {
-		if len(p.Block.Body.Batches) > 0 {
-			require.Empty(t, p.Train.Ahead)
-		} else if p.Train.More {
-			deciding++
-			require.Equal(t, []wire.ChainID{2}, p.Train.Ahead)
-			require.Zero(t, l.voted[view], "the decisions follow under the same vote")
-		}
-	}
-	require.Greater(t, deciding, beats*3/4)
-}
-
 func TestATrainThatOutlastsItsBeatHoldsUpNoTransaction(t *testing.T) {
 	w := newWorld(t, shippedSlots)
 	w.Conditions.Delay, w.WorkTime = 2*time.Millisecond, time.Millisecond

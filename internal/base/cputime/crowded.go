@@ -9,10 +9,10 @@ const (
 	// A machine is crowded from crowdedPercent on. Work comes in a burst for each slot, and two processors often share a core, so
 	// work already waits at that load.
 	crowdedPercent = 60
-	// Running verdicts ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
+	// Running blocks ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
 	// machine has the slack for it until its load reaches lacksSlackPercent, and again from hasSlackPercent down.
 	lacksSlackPercent, hasSlackPercent = 62, 48
-	// Running batches ahead too gains only if all executors find a processor at once.
+	// Under these, even a burst of all executors finds processors at once.
 	lacksSparePercent, hasSparePercent = 38, 30
 	// A machine that runs ahead glances at its load in between, so that a rush to rushPercent ends that soon. The bursts of
 	// a checkpoint or a pack stay below it.

@@ -94,8 +94,8 @@ type ReportShare struct {
 	MACs        sig.MACs // for the sequencers
 	NoRelay     bool     // every sequencer is being sent it, and another relays it
 	Crowded     bool     // the signer's machine is short of processor time, so a longer beat would relieve it
-	Spare       bool     // the signer can run every proposed block that a bundle waits for
-	Slack       bool     // it can run those that a deciding leg waits for
+	Spare       bool     // repeats Slack. Release 0.6.0 set and read it for a third kind of train
+	Slack       bool     // the signer can run every proposed block that a bundle waits for
 }
 
 // Code implements codec.Value.

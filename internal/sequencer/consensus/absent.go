@@ -8,7 +8,7 @@ import "time"
 
 // absent reports whether the view before was nullified, and a member has not been heard for a timeout.
 func (p *pacemaker) absent(member uint8, now time.Time) bool {
-	return p.wide() && p.view == p.lastNullified+1 && member != p.cfg.Self.Index &&
+	return p.mode == far && p.view == p.lastNullified+1 && member != p.cfg.Self.Index &&
 		now.Sub(p.leaders.members[member].spokeAt) > p.leaders.timeout()
 }
 

@@ -15,7 +15,7 @@ import (
 
 // runAhead attends to each view that follows a block which this node backs, and still believes in.
 func (e *Engine) runAhead(now time.Time) {
-	for view := e.view; view < e.view+e.pace.depth() && !e.pace.wary(); view++ {
+	for view := e.view; view < e.pace.lastAhead(); view++ {
 		r := e.round(view)
 		if !r.backs() || r.polls[wire.Nullify].own != nil {
 			return

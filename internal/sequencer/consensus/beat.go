@@ -19,19 +19,19 @@ const (
 	stepsPerInterval = 4
 	// The last reports on a thrifty train come after about finalsPerReport times as long as it takes to be final. The next block waits for them.
 	finalsPerReport = 3
-	// mostSpare is about the shares of a beat under load, so that one beat's reports can change the kind of train.
-	mostSpare = 64
+	// mostSlack is about the shares of a beat under load, so that one beat's reports can change the kind of train.
+	mostSlack = 64
 )
 
 type crowding struct {
 	// balance is by how many the reports from crowded machines have outnumbered the others since the last train.
 	balance int
-	// spare is by how many the reports of executors with time to spare have lately outnumbered the others, within mostSpare. So is slack.
-	spare, slack int
-	needed       time.Duration
-	lag          lag
-	wishes       [wire.MaxMembers]time.Duration // in each member's last block
-	agreed       time.Duration                  // their median, which liars cannot move
+	// slack is by how many the reports of executors with time to run ahead have lately outnumbered the others, within mostSlack.
+	slack  int
+	needed time.Duration
+	lag    lag
+	wishes [wire.MaxMembers]time.Duration // in each member's last block
+	agreed time.Duration                  // their median, which liars cannot move
 }
 
 // hear counts reports and not machines, so that a few crowded ones cannot slow all others by the chains that they share.
@@ -40,8 +40,7 @@ func (c *crowding) hear(e *wire.Evidence) {
 		w := &e.Warrants[i]
 		reports := len(w.Covers) - len(w.Absent)
 		c.balance += signed(w.Crowded, reports)
-		c.spare = min(max(c.spare+signed(w.Spare, reports), -mostSpare), mostSpare)
-		c.slack = min(max(c.slack+signed(w.Slack, reports), -mostSpare), mostSpare)
+		c.slack = min(max(c.slack+signed(w.Slack, reports), -mostSlack), mostSlack)
 	}
 }
 
@@ -52,36 +51,25 @@ func signed(positive bool, n int) int {
 	return -n
 }
 
-// thrifty reports whether most executors have no time to run any block twice. Far apart, they do so anyway.
-func (p *pacemaker) thrifty() bool { return p.crowding.slack < 0 && !p.wide() }
-
-// lean reports whether they have the time only for blocks of verdicts, which are small.
-func (p *pacemaker) lean() bool {
-	return p.crowding.spare < 0 && p.loaded() && !p.thrifty() && !p.wide()
-}
-
 // SignsAhead reports whether executors should now sign the outcomes of the bundles that a branch ends. Under load, each wakes
 // once for that, as the train's vote begins.
 func (e *Engine) SignsAhead(branch []Backed) bool {
-	p := &e.pace
-	if p.thrifty() || !p.loaded() || len(branch) == 0 {
-		return !p.thrifty()
-	}
-	hasBatches := func(b Backed) bool { return len(b.Block.Body.Batches) > 0 }
-	return !branch[len(branch)-1].More && (!p.lean() || !slices.ContainsFunc(branch, hasBatches))
+	m := e.pace.mode
+	return m.ahead && (!m.paced || len(branch) == 0 || !branch[len(branch)-1].More)
 }
 
 // committed takes each slot.
 func (p *pacemaker) committed(c, parent *candidate) {
 	p.load.Observe(c.block, p.cfg.Network.Params)
+	p.settleMode() // with the beat, which followers are told now
 	p.trains.bundles.ObserveFinal(parent.state, c.block)
-	p.crowding.lag.observe(c.block, p.beat(), p.loaded() && !p.wide(), p.cfg.Network.Params)
+	p.crowding.lag.observe(c.block, p.beat(), p.mode.paced && p.mode != far, p.cfg.Network.Params)
 	if len(c.block.Body.Batches) == 0 && (parent.train.More || c.train.More) {
 		return
 	}
 	var took time.Duration
-	if !p.wide() && (p.crowding.balance > 0 || p.cfg.Crowded()) {
-		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; p.thrifty() {
+	if p.mode != far && (p.crowding.balance > 0 || p.cfg.Crowded()) {
+		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; !p.mode.ahead {
 			took *= finalsPerReport
 		}
 		took = min(took, wire.MaxStretch*p.cfg.Network.Params.SlotInterval())
@@ -112,7 +100,7 @@ func (p *pacemaker) interval() time.Duration {
 
 // beat is the time between trains. It is under the interval while the load is light.
 func (p *pacemaker) beat() time.Duration {
-	if p.wide() {
+	if p.mode == far {
 		return p.interval()
 	}
 	return p.load.Beat(p.interval(), p.cfg.Network.Params)
@@ -125,7 +113,7 @@ func (e *Engine) Pace() (pace wire.Pace) {
 	if beat != p.cfg.Network.Params.SlotInterval() {
 		pace.BeatMicros = uint32(beat.Microseconds())
 	}
-	pace.LagMicros, pace.Thrifty = uint32(lag.Microseconds()), p.thrifty()
+	pace.LagMicros, pace.Thrifty = uint32(lag.Microseconds()), !p.mode.hints
 	for member := range uint8(p.committee.Size()) {
 		if p.skips(member, now) {
 			pace.Skipped.Add(member)

@@ -20,13 +20,10 @@ const (
 	measureEvery       = 250 * time.Millisecond
 )
 
-// wide reports whether the sequencers are further apart than their slots.
-func (p *pacemaker) wide() bool { return p.leaders.reach > p.cfg.Network.Params.SlotInterval() }
-
 func (p *pacemaker) measure() {
 	if now := p.cfg.Now(); now.Sub(p.measuredAt).Abs() >= measureEvery {
 		if reach := p.cfg.Reach(p.committee); reach > 0 {
-			if !p.wide() {
+			if p.mode != far {
 				p.tenure.since = now
 			}
 			p.measuredAt, p.leaders.reach = now, reach
@@ -87,3 +84,11 @@ func (p *pacemaker) spoilt(view wire.View) {
 
 // wary reports whether this node casts no votes ahead.
 func (p *pacemaker) wary() bool { return p.view <= p.waryUntil }
+
+// lastAhead is the last view in which this node would now vote.
+func (p *pacemaker) lastAhead() wire.View {
+	if p.wary() {
+		return p.view
+	}
+	return p.view + p.depth()
+}

@@ -41,7 +41,7 @@ func (p *pacemaker) proofTime() time.Duration { return p.interval()*3/2 + 2*p.le
 // TakesHint reports whether this node may propose what has no proof yet. Close together, a report's second signature comes with its first.
 func (e *Engine) TakesHint(from wire.Hinter, came time.Time) bool {
 	p, now := &e.pace, e.cfg.Now()
-	return (from.Chain == 0 || p.wide()) && !p.thrifty() && !p.wary() && !p.doubts.knownAt(from, now) && !p.doubts.all.Covers(now) &&
+	return p.mode.hints && (from.Chain == 0 || p.mode == far) && !p.wary() && !p.doubts.knownAt(from, now) && !p.doubts.all.Covers(now) &&
 		now.Sub(came) < p.proofTime()
 }
 

@@ -132,9 +132,10 @@ func New(cfg node.Config, host Host, pool Pool, last *ledger.Entry, after *ledge
 	e.pace = pacemaker{
 		alarm: &e.alarm, cfg: cfg, pool: pool, committee: committee, metrics: e.metrics,
 		trains: trains{misses: map[wire.ChainID]int{}, ran: map[wire.ChainID]wire.Ran{}},
-		view:   e.view, leaders: newLeaders(committee), clock: steadyClock{cfg: cfg, metrics: e.metrics},
+		view:   e.view, mode: light, leaders: newLeaders(committee), clock: steadyClock{cfg: cfg, metrics: e.metrics},
 	}
 	e.seat()
+	e.metrics.mode.WithLabelValues(e.pace.mode.name).Set(1)
 	e.metrics.epoch.Set(float64(e.epoch()))
 	if last != nil {
 		e.final.block, e.finalized = &last.Block, finalizationOf(last)
@@ -255,7 +256,7 @@ func (e *Engine) Branch() (branch []Backed) {
 }
 
 // Wide reports whether the sequencers are further apart than their slots.
-func (e *Engine) Wide() bool { return e.pace.wide() }
+func (e *Engine) Wide() bool { return e.pace.mode == far }
 
 // Hurry keeps the full pace for as long as a deadline may run, which the log alone does not show.
 func (e *Engine) Hurry() { e.pace.hurriedUntil = e.Final().Slot + e.cfg.Network.Params.Deadline }

@@ -18,7 +18,7 @@ import (
 // gathers reports whether votes go to the leader. Far apart, two more hops would cost more than the messages. Programs that lack
 // version 6 of the rules would not pass them on.
 func (e *Engine) gathers() bool {
-	return e.committee.Large() && !e.pace.wide() && e.Final().Registry().Rules().Since6()
+	return e.committee.Large() && e.pace.mode != far && e.Final().Registry().Rules().Since6()
 }
 
 // gatherer returns the leader that has proposed a ballot's block, if the votes for that go to it.

@@ -11,6 +11,7 @@ type metrics struct {
 	clockJump, clockLead                                   prometheus.Gauge
 	fetches, fallbacks, earlyBlocks, unproven, spread      prometheus.Counter
 	nullified                                              *prometheus.CounterVec
+	mode                                                   *prometheus.GaugeVec
 	steps                                                  stepTimes
 }
 
@@ -33,6 +34,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		earlyBlocks: family.Counter("early_blocks", "Own blocks whose time was too far ahead of a voter's clock."),
 		unproven:    family.Counter("late_proofs", "Proofs of hints that a vote has had to wait too long for."),
 		spread:      family.Counter("spread_votes", "Votes that went to all of a large committee, since their leader had not gathered them."),
+		mode:        family.GaugeBy("mode", "train_mode", "1 for the mode of trains in the current view."),
 		nullified:   family.CounterBy("reason", "nullify_votes", "Votes to nullify a view."),
 	}
 }

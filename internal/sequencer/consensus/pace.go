@@ -59,7 +59,7 @@ func (p *pacemaker) scheduleByPause(r *round, parent *candidate, gap time.Durati
 	r.due, r.pause = latest(parent.seen.Add(p.span(pause)), p.entered, p.urgentSince), pause
 	// Voters do not count on a rush either. Its blocks are empty, so it goes by the load alone, however crowded the machines are.
 	// While a chain owes a report, slots keep the interval that its deadlines are made for.
-	if leads && parent.state.Slot < p.rushedUntil && !p.wide() && p.load.Light() {
+	if leads && parent.state.Slot < p.rushedUntil && p.mode != far && p.load.Light() {
 		params := p.cfg.Network.Params
 		if r.pause = max(params.SlotInterval(), gap); !busy {
 			r.pause = max(p.load.Beat(params.SlotInterval(), params), gap)

@@ -9,7 +9,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// pacemaker makes every choice that only speed depends on: when a block is due (trains.go, pace.go, beat.go, clock.go), whose
+// pacemaker makes every choice that only speed depends on: when a block is due (mode.go, trains.go, pace.go, beat.go, clock.go), whose
 // hints are taken (doubts.go), who leads (tenure.go), how long a leader is waited for (leaders.go, punctual.go), and how far votes
 // run ahead (depth.go). It has no way to the engine, and signs nothing. Whatever it answers, the log stays safe, provided that
 // depth is no less than in this key's earlier life (join.go).
@@ -22,6 +22,7 @@ type pacemaker struct {
 
 	view    wire.View // the engine's
 	entered time.Time
+	mode    *mode
 
 	load         ledger.Load
 	crowding     crowding
@@ -64,6 +65,7 @@ func (p *pacemaker) enter(view wire.View) {
 	p.view, p.entered = view, p.cfg.Now()
 	p.leaders.heardFrom(p.cfg.Self.Index, view, p.entered)
 	p.measure()
+	p.settleMode()
 	p.metrics.timeout.Set(p.leaders.timeout().Seconds())
 }
 
@@ -85,7 +87,7 @@ func (p *pacemaker) replaced(member int) {
 func (p *pacemaker) heard(member uint8, b wire.Ballot) {
 	if b.Kind != wire.Abandon && b.View+viewsAhead >= p.view { // an older vote comes from a member that has just woken, and is far behind
 		now := p.cfg.Now()
-		if !p.wide() { // far apart, the lead does not come to it that soon
+		if p.mode != far { // far apart, the lead does not come to it that soon
 			p.leaders.noteReturn(member, p.view, now)
 		}
 		p.leaders.heardFrom(member, b.View, now)
@@ -149,7 +151,7 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 // that counts from its last vote. Far apart, those votes may only be on their way.
 func (p *pacemaker) proposalDeadline(r *round, timeout time.Duration) time.Time {
 	leader := &p.leaders.members[r.leader]
-	if p.wide() || leader.heard+1 >= p.view {
+	if p.mode == far || leader.heard+1 >= p.view {
 		return r.due.Add(timeout)
 	}
 	return latest(earliest(leader.spokeAt, r.due).Add(timeout), r.due.Add(timeout/4+p.leaders.reach))
@@ -166,7 +168,7 @@ func (p *pacemaker) notarized(r *round, now time.Time) {
 	if late = r.proposedAt.Sub(r.keepsPace); !p.judges(now) {
 		late = 0
 	}
-	if p.wide() {
+	if p.mode == far {
 		p.tenure.led(r.leader, late, p.leaders.reach, now)
 		p.noteOverruled(r)
 	}

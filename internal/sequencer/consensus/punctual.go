@@ -25,7 +25,7 @@ func (p *pacemaker) noteLateness(late time.Duration) {
 // patience is how long the current view's leader is waited for, if that is less than the timeout.
 func (p *pacemaker) patience() (_ time.Duration, short bool) {
 	patience := leastPatience + p.lateness + p.leaders.reach
-	fullPace := !p.wide() && p.beat() == p.interval() && !p.urgentSince.IsZero() && !p.urgentSince.After(p.entered)
+	fullPace := p.mode.paced && p.mode != far && !p.urgentSince.IsZero() && !p.urgentSince.After(p.entered)
 	return patience, fullPace && patience < p.leaders.timeout()
 }
 

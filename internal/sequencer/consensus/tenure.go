@@ -119,7 +119,9 @@ func (p *pacemaker) noteOverruled(r *round) {
 }
 
 // judges reports whether views that fail or are slow count against their leaders. They do not while nodes start, or find out their distance.
-func (p *pacemaker) judges(now time.Time) bool { return p.wide() && now.Sub(p.tenure.since) > settling }
+func (p *pacemaker) judges(now time.Time) bool {
+	return p.mode == far && now.Sub(p.tenure.since) > settling
+}
 
 func (p *pacemaker) leaderAfter(parent *candidate, view wire.View) uint8 {
 	if parent.block != nil && parent.block.Header.View+1 == view {
@@ -132,7 +134,7 @@ func (p *pacemaker) leaderAfter(parent *candidate, view wire.View) uint8 {
 
 // noteTurn takes each slot.
 func (p *pacemaker) noteTurn(c, parent *candidate) {
-	if view, self := c.block.Header.View, p.cfg.Self.Index; p.wide() || p.leaderAfter(parent, view) == self {
+	if view, self := c.block.Header.View, p.cfg.Self.Index; p.mode == far || p.leaderAfter(parent, view) == self {
 		p.tenure.passedOver = 0
 	} else if p.leaders.of(view) == self {
 		p.tenure.passedOver++
@@ -147,7 +149,7 @@ func (e *Engine) PassedOver() bool {
 // successor chooses who leads after this node's block in a view.
 func (p *pacemaker) successor(view wire.View) uint8 {
 	now, self := p.cfg.Now(), p.cfg.Self.Index
-	if !p.wide() {
+	if p.mode != far {
 		return p.leaders.of(p.firstLed(view+1, now))
 	}
 	chosen, found := p.leaders.of(view+1), false

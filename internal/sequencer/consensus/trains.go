@@ -13,12 +13,8 @@ import (
 // when the verdicts on those have come, and a third with the decisions that the verdicts allow. That is a train. Each wait is
 // bounded, and whatever misses its block calls for another.
 //
-// Under load a block with batches has a vote of its own, so transactions wait for no verdict. What runs ahead of the votes
-// depends on the processor time that executors have to spare (beat.go):
-//
-//   - In a whole train, every chain runs each block that a bundle waits for.
-//   - In a lean one, batches run only once they are final. Chains run just the blocks of verdicts ahead.
-//   - A thrifty one is a single block, whose verdicts go with the next beat's batches.
+// Under load a block with batches has a vote of its own, so transactions wait for no verdict. What runs ahead of the votes, and how
+// long a block waits, depends on the mode (mode.go).
 const (
 	// maxTrain leaves room for one late verdict.
 	maxTrain = 4
@@ -59,7 +55,7 @@ func (e *Engine) Answered(chain wire.ChainID, slot wire.Slot) {
 func (e *Engine) Waiting() bool { return e.pace.trains.waiting }
 
 // gatherTime is how long the first batch of a beat waits for the others.
-func (p *pacemaker) gatherTime() time.Duration { return p.beat() * 3 / 8 }
+func (p *pacemaker) gatherTime() time.Duration { return p.mode.gather.of(p.beat()) }
 
 // verdictTime is how long a block waits for the verdicts on its parent.
 func (p *pacemaker) verdictTime() time.Duration {
@@ -74,32 +70,21 @@ func (p *pacemaker) answerTime(c *candidate, chain wire.ChainID) time.Duration {
 	return p.interval() + p.leaders.reach
 }
 
-// hinted reports whether the sequencers are near each other, and propose batches while those are being stored.
-func (p *pacemaker) hinted() bool { return !p.thrifty() && !p.wide() }
-
 // opensTrain reports whether a block begins a train under load.
-func (p *pacemaker) opensTrain(c *candidate) bool { return p.loaded() && len(c.block.Body.Batches) > 0 }
-
-// awaitsFinal reports whether the block after this one waits for the chains that run it only when it is final.
-func (p *pacemaker) awaitsFinal(c *candidate) bool { return p.lean() && p.opensTrain(c) }
+func (p *pacemaker) opensTrain(c *candidate) bool {
+	return p.mode.paced && len(c.block.Body.Batches) > 0
+}
 
 // endsTrain is when a voter stops waiting for the block that was to follow another.
 func (p *pacemaker) endsTrain(last *candidate) time.Time {
-	wait := p.verdictTime()
-	if p.thrifty() {
-		wait = p.interval()
-	}
-	return last.seen.Add(wait + p.interval()/4 + p.leaders.reach)
+	return last.seen.Add(p.verdictTime() + p.interval()/4 + p.leaders.reach)
 }
 
-// scarce reports whether slots must lie so far apart that a beat has room for only one. Far apart, a bundle stays open for
-// so many slots that they must, or its patience would shrink.
-func (p *pacemaker) scarce(s *ledger.State) bool {
-	return p.wide() || 2*p.trains.bundles.Gap(s) > p.cfg.Network.Params.SlotInterval()
+// hasRoom reports whether a beat has room for a further slot. Far apart, a bundle stays open for so many slots that it has not,
+// or the bundle's patience would shrink.
+func (p *pacemaker) hasRoom(s *ledger.State) bool {
+	return p.mode != far && 2*p.trains.bundles.Gap(s) <= p.cfg.Network.Params.SlotInterval()
 }
-
-// loaded reports whether a beat is long enough for a whole train. Batches then keep to the first block of one.
-func (p *pacemaker) loaded() bool { return p.beat() >= p.interval() }
 
 // owes reports whether the block after parent still lacks a verdict that a chain is about to give.
 func (p *pacemaker) owes(parent *candidate, chain wire.ChainID) bool {
@@ -154,7 +139,7 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 	if parent.block == nil {
 		return call{}
 	}
-	train, scarce := &parent.train, p.scarce(parent.state)
+	train, m, beat := &parent.train, p.mode, p.beat()
 	c := call{by: parent.seen}
 	wait := func(lacking bool, until time.Time) {
 		if lacking || !leads {
@@ -167,37 +152,25 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 	}
 	first := r.batched
 	// A batch that has missed its beat goes with the next. If every gateway's is here, a block that was late delays them less.
-	if rest := p.beat() * 3 / 4; p.loaded() && has {
-		if !expected && p.hinted() {
-			rest = p.beat() / 2
+	if rest := m.restIfAll; m.paced && has {
+		if expected {
+			rest = m.rest
 		}
-		first = latest(first, p.trains.supplied.Add(rest))
+		first = latest(first, p.trains.supplied.Add(rest.of(beat)))
 	}
-	switch thrifty := p.thrifty() && p.loaded(); {
+	switch {
 	case train.More:
 		wait(leads && p.lacks(parent, train.Voting, true), parent.seen.Add(p.verdictTime()))
-		if !thrifty {
-			if p.awaitsFinal(parent) {
-				wait(leads && p.lacks(parent, train.Voting, false), parent.seen.Add(p.interval()+p.leaders.reach))
-			}
-			// The next beat's batches wait for a slow train, but no longer than they would for each other.
-			c.verdicts = p.loaded() && (!has || now.Before(first.Add(p.gatherTime())))
-			return c
-		} else if first.IsZero() {
-			wait(expected, parent.seen.Add(p.interval()))
-			return c
-		}
-	case !first.IsZero():
-	case leads && !scarce && !p.loaded() && p.pool.HasVerdicts(parent.state): // under load they go with the next batches
+		// The next beat's batches wait for a slow train, but no longer than they would for each other.
+		c.verdicts = m.paced && (!has || now.Before(first.Add(p.gatherTime())))
+	case has:
+		c.by = latest(c.by, first)
+		wait(leads && m.paced && p.lacks(parent, train.Voting, false), first.Add(p.gatherTime()))
+		wait(expected, first.Add(m.gatherLate.of(beat)))
+	case leads && !m.paced && p.hasRoom(parent.state) && p.pool.HasVerdicts(parent.state): // under load they go with the next batches
 		wait(p.lacks(parent, train.Voting, true), parent.seen.Add(p.verdictTime()))
-		return c
 	default:
 		return call{}
-	}
-	c.by = latest(c.by, first)
-	wait(expected || (leads && p.loaded() && p.lacks(parent, train.Voting, false)), first.Add(p.gatherTime()))
-	if p.hinted() && p.loaded() { // the vote could not have left sooner than the certificates anyway
-		wait(expected, first.Add(p.gatherTime()+p.beat()/4))
 	}
 	return c
 }
@@ -205,7 +178,7 @@ func (p *pacemaker) called(r *round, parent *candidate, leads bool, now time.Tim
 // goesOn reports whether this node's block can be followed at once.
 func (p *pacemaker) goesOn(c *candidate) bool {
 	view := c.block.Header.View
-	return !p.wary() && view < p.view+p.depth() && !p.skips(p.leaderAfter(c, view+1), p.cfg.Now())
+	return p.hasRoom(c.state) && view < p.lastAhead() && !p.skips(p.leaderAfter(c, view+1), p.cfg.Now())
 }
 
 // plan completes this node's proposal with what it expects to follow. The pool has listed the legs of its batches.
@@ -216,9 +189,9 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	// After a failed view or a wait in vain, the bundles in flight have waited enough, and the next verdicts may be as late.
 	late := parent.state.View+1 != c.block.Header.View
 	for _, chain := range parent.train.Voting {
-		if ahead := slices.Contains(parent.train.Ahead, chain); parent.train.More && p.owes(parent, chain) {
-			if (ahead || p.awaitsFinal(parent)) && !p.missing(chain) {
-				late = late || !p.loaded()
+		if parent.train.More && p.owes(parent, chain) {
+			if slices.Contains(parent.train.Ahead, chain) && !p.missing(chain) {
+				late = late || !p.mode.paced
 				p.trains.misses[chain]++
 			}
 			train.Voting = wire.WithChains(train.Voting, chain)
@@ -226,18 +199,11 @@ func (p *pacemaker) plan(c, parent *candidate, proposal *wire.Proposal) {
 	}
 	p.expectLate(parent, train)
 	train.Voting = wire.WithChains(train.Voting, last...)
-	switch {
-	case p.thrifty(), p.awaitsFinal(c):
-	case p.lean():
-		train.Ahead = last
-	default:
+	if p.mode.ahead {
 		train.Ahead = wire.WithChains(slices.Clone(train.Voting), train.Deciding...)
 	}
-	follows := slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool {
-		return !p.missing(chain) && (slices.Contains(train.Ahead, chain) || p.awaitsFinal(c))
-	})
-	train.More = follows && !late && c.place+1 < maxTrain && (p.loaded() || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 &&
-		!p.scarce(c.state) && p.goesOn(c)
+	follows := p.mode.ahead && slices.ContainsFunc(train.Voting, func(chain wire.ChainID) bool { return !p.missing(chain) })
+	train.More = follows && !late && c.place+1 < maxTrain && (p.mode.paced || len(c.ends) == 0) && len(c.block.Body.Changes) == 0 && p.goesOn(c)
 	c.train = *train
 }
 

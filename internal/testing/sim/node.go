@@ -39,6 +39,7 @@ type Node struct {
 
 	Skew     time.Duration // added to its clock
 	Jump     time.Duration // added to its wall clock alone, as when that is set
+	Detour   time.Duration // added to the round trips that it measures; its messages are no slower for it
 	WorkTime time.Duration // if set, takes the place of the world's
 	Busy     bool          // it has no processor time to spare, as its core is told
 	Occupied bool          // it has only a little
@@ -291,7 +292,7 @@ func (l *life) RoundTrip(peer wire.NodeID) time.Duration {
 	if !slices.ContainsFunc(w.seats[peer], (*Node).Up) {
 		return 0
 	}
-	return 2 * w.delay(l.node.ID, peer)
+	return 2*w.delay(l.node.ID, peer) + l.node.Detour
 }
 
 func (l *life) Congested(peer wire.NodeID) bool {

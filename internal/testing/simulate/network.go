@@ -211,7 +211,7 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		return start(cfg)
 	})
 	m.Crowded, m.Busy = r.result.Seed%5 == 0, r.result.Seed%5 == 1 // so that the beat grows, and trains are thrifty
-	m.Occupied = r.result.Seed%5 == 2                              // or lean
+	m.Occupied = r.result.Seed%5 == 2                              // or executors catch up at their slow pace
 	if id.Role == wire.RoleExecutor && r.isShared(r.Network.Member(id).Key) {
 		m.Key = r.successors[r.Network.Member(id).Key]
 	}
