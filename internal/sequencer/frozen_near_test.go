@@ -1,18 +1,16 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/testing/knownbug"
 )
 
-// A frozen member still has a round trip, so the near ones count it into their reach, and keep the rules of one data centre. They
-// then refuse the successor that each far leader names, and nobody is blamed for that.
+// A frozen member still has a round trip. If the near ones counted it into their reach, they would keep the rules of one data centre,
+// and refuse the successor that each far leader names.
 func TestAFrozenSequencerCostsNoMoreThanADeadOneBesideTwoFarOnes(t *testing.T) {
 	t.Parallel()
 	const span = 5 * time.Second
@@ -32,9 +30,5 @@ func TestAFrozenSequencerCostsNoMoreThanADeadOneBesideTwoFarOnes(t *testing.T) {
 	}
 	dead := slotsAfter(func(c *cluster) { c.sequencers[5].Kill() })
 	require.Greater(t, dead, int(span/(20*ms)), "a dead one costs less than half of the slots")
-	var broken error
-	if frozen := slotsAfter(func(c *cluster) { c.sequencers[5].Pause() }); frozen < dead/2 {
-		broken = fmt.Errorf("the log makes %d slots in %v, and %d if that sequencer is dead", frozen, span, dead)
-	}
-	knownbug.Shows(t, broken)
+	require.Greater(t, slotsAfter(func(c *cluster) { c.sequencers[5].Pause() }), dead*9/10)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 
 func (p *pacemaker) measure() {
 	if now := p.cfg.Now(); now.Sub(p.measuredAt).Abs() >= measureEvery {
-		if reach := p.cfg.Reach(p.committee); reach > 0 {
+		if reach := p.reachVoters(now); reach > 0 {
 			if p.mode != far {
 				p.tenure.since = now
 			}
@@ -30,6 +31,13 @@ func (p *pacemaker) measure() {
 			p.metrics.reach.Set(reach.Seconds())
 		}
 	}
+}
+
+// reachVoters is the round trip to the nearest quorum that votes. A frozen member's machine still answers, but its votes must come from further away.
+func (p *pacemaker) reachVoters(now time.Time) time.Duration {
+	voters := *p.committee
+	voters.Nodes = slices.DeleteFunc(slices.Clone(voters.Nodes), func(id wire.NodeID) bool { return p.leaders.silent(id.Index, p.view, now) })
+	return cmp.Or(p.cfg.Reach(&voters), p.cfg.Reach(p.committee))
 }
 
 // depth is how many views past the current one this node votes in.
@@ -45,6 +53,9 @@ func (p *pacemaker) nullified(view wire.View, r *round, misbuilt bool) {
 		p.failingSince = now
 	}
 	p.lastNullified = max(p.lastNullified, view)
+	if r.check == refused && p.mode != far { // a leader that finds the others far would name a successor that is refused in every round
+		p.leaders.members[r.leader].penalize(now)
+	}
 	if view <= p.spentUntil {
 		return
 	}
