@@ -7,6 +7,7 @@ So these need separate machines, and the smallest fleet that answers them is the
 2. Where does a bundle's time go there, and a pack's?
 3. For how long is work refused when a zone loses its power for 10 s?
 4. How many MB a second can one storage group pack?
+5. Gateways were the first to fill. Do they need more processors there, or should the manual ask for more of them?
 
 ## Method
 

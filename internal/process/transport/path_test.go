@@ -140,6 +140,23 @@ func TestOnlyAFarLinkThatLosesPacketsIsStriped(t *testing.T) {
 	far.runUntil(func() bool { return len(far.inbound()) == 0 })
 }
 
+func TestALinkThatTurnsOutToBeNearGoesBackToOneConnection(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		p := newTestPath(t, 2*farRoundTrip) // as when its first packets meet a busy machine
+		if lossy {
+			p.stripe()
+		} else {
+			p.link.striping.dial(leastExtras)
+			p.runUntil(func() bool { return len(p.link.striping.extras) == leastExtras && len(p.inbound()) == leastExtras })
+		}
+		p.state.roundTrip = time.Millisecond
+		require.Equal(t, []wire.Message{&wire.Unfollow{}}, p.exchange(&wire.Unfollow{}))
+		require.Nil(t, p.link.striping)
+		require.Zero(t, p.stripedLinks())
+		p.runUntil(func() bool { return len(p.inbound()) == 0 })
+	}
+}
+
 func TestABusyFarLinkHasItsConnectionsBeforeTheFirstLoss(t *testing.T) {
 	p := newTestPath(t, 80*time.Millisecond)
 	p.state.room = 2 << 20

@@ -104,9 +104,10 @@ func (s *striping) send(frames []outgoing, now time.Time) {
 	}
 }
 
-// ended reports whether the link has been striped, and need be no longer.
+// ended reports whether the link need be striped no longer: its losses are long past, or it has turned out to be near. A near
+// link seems far if all its round trips so far have met a busy machine, but a far one never seems near.
 func (s *striping) ended(now time.Time) bool {
-	return s.lossy && s.sender.Queued() == 0 && !now.Before(s.link.stripedUntil)
+	return s.sender.Queued() == 0 && (!s.link.far || (s.lossy && !now.Before(s.link.stripedUntil)))
 }
 
 func (s *striping) count(frames []outgoing) {
