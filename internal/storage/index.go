@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/kv"
@@ -282,6 +283,26 @@ func scan[T any, P codec.Pointer[T]](x *index, low []byte, last byte, visit func
 		var v T
 		err = codec.Decode(value, P(&v))
 		return err == nil && visit(key, v)
+	})
+	return ofIndex(errors.Join(scanErr, err))
+}
+
+// scanLocated visits the batches that lie in some segments, which are in order, with the segment's place among them. It passes every
+// batch of the index, so it decodes only the position of the others.
+func (x *index) scanLocated(segments []disklog.Segment, visit func(i int, root sig.Hash, l location)) (err error) {
+	var at disklog.Position
+	position := codec.Func(func(c *codec.Coder) { codec.Uint(c, &at) })
+	scanErr := x.store.Scan([]byte{batchKeys}, []byte{batchKeys + 1}, func(key, value []byte) bool {
+		if _, err = codec.DecodePrefix(value, position); err != nil {
+			return false
+		}
+		if i, found := slices.BinarySearch(segments, at.Segment()); found {
+			var l location
+			if err = codec.Decode(value, &l); err == nil {
+				visit(i, sig.Hash(key[1:]), l)
+			}
+		}
+		return err == nil
 	})
 	return ofIndex(errors.Join(scanErr, err))
 }

@@ -115,10 +115,15 @@ func (n *Node) indexFailed(err error) {
 // readIndex runs a Work that reads the index beside the rounds, and deals with the index's errors. It must not be
 // called while the index is broken.
 func (n *Node) readIndex(work func(*index) error, done func(error)) {
+	n.readIndexBy(n.cfg.Work, work, done)
+}
+
+// readIndexBy is readIndex in another kind of Work.
+func (n *Node) readIndexBy(run func(work, done func()), work func(*index) error, done func(error)) {
 	x := n.index
 	n.books.readers++
 	var err error
-	n.cfg.Work(func() { err = work(x) }, func() {
+	run(func() { err = work(x) }, func() {
 		if n.books.readers--; errors.Is(err, errIndex) {
 			n.indexFailed(err)
 		}

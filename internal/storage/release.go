@@ -118,7 +118,15 @@ func (n *Node) keptFrom() disklog.Segment {
 	if n.room.Tight() {
 		return next
 	}
-	return next - disklog.Segment(min(int64(next), 1+n.cfg.Archiving.KeepBytes/int64(n.log.SegmentBytes())))
+	return firstKept(next, n.cfg.Archiving.KeepBytes/int64(n.log.SegmentBytes()))
+}
+
+// firstKept keeps the open segment, some sealed ones, and up to one part in keptSlack more. Each release scans the index of all that is
+// kept, so it must take a share of that, or its cost for each segment would grow with the setting.
+func firstKept(next disklog.Segment, sealed int64) disklog.Segment {
+	const keptSlack = 16
+	first := max(int64(next)-1-sealed, 0)
+	return disklog.Segment(first - first%(1+sealed/keptSlack))
 }
 
 // skim empties the wasteful segments in which the index has only releasable batches, without reading them. It leaves the others to compact.
@@ -129,14 +137,13 @@ func (n *Node) skim() {
 	}
 	segments, rule := u.wasteful, n.books.checkpoint.deletion(n.packs.Readable())
 	released, mixed := make([][]archived, len(segments)), make([]bool, len(segments))
-	n.readIndex(func(x *index) error {
-		return scan(x, []byte{batchKeys}, batchKeys, func(key []byte, l location) bool {
-			if i, found := slices.BinarySearch(segments, l.At.Segment()); found && rule.fateOf(l.At, l, anySlot) == fatePacked {
-				released[i] = append(released[i], archived{root: sig.Hash(key[1:]), at: l.At})
-			} else if found {
+	n.readIndexBy(n.cfg.LongWork, func(x *index) error {
+		return x.scanLocated(segments, func(i int, root sig.Hash, l location) {
+			if rule.fateOf(l.At, l, anySlot) == fatePacked {
+				released[i] = append(released[i], archived{root: root, at: l.At})
+			} else {
 				mixed[i] = true
 			}
-			return true
 		})
 	}, func(err error) {
 		u.skimming, u.wasteful = false, nil
