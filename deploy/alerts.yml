@@ -218,6 +218,16 @@ groups:
           summary: "Storage group {{ $labels.group }} has made no pack for 10 minutes, so its shards pile up."
           runbook: docs/operate/runbooks.md#packsstalled
 
+      - alert: PacksBehind
+        expr: |
+          quantile by (group) (0.5, harborline_packs_lag_seconds) > 300
+          unless quantile by (group) (0.5, harborline_packs_waiting_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The packs of storage group {{ $labels.group }} are over 5 minutes behind the log, so its shards pile up."
+          runbook: docs/operate/runbooks.md#packsbehind
+
       - alert: ArchiveCrowded
         expr: harborline_archive_crowded == 1
         for: 5m

@@ -234,3 +234,12 @@ tests:
     promql_expr_test:
       - {eval_time: 9m, expr: 'ALERTS{alertname="PacksStalled"}'}
       - {eval_time: 12m, expr: 'count(ALERTS{alertname="PacksStalled",alertstate="firing"})', exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'harborline_packs_lag_seconds{instance="storage:0",group="0"}', values: 0+30x20}
+      - {series: 'harborline_packs_waiting_seconds{instance="storage:0",group="0"}', values: 3x20}
+      - {series: 'harborline_packs_lag_seconds{instance="storage:12",group="1"}', values: 0+60x20}
+      - {series: 'harborline_packs_waiting_seconds{instance="storage:12",group="1"}', values: 0+60x20}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="PacksBehind"}'}
+      - {eval_time: 17m, expr: 'count(ALERTS{alertname="PacksBehind",alertstate="firing"})', exp_samples: [{value: 1}]}

@@ -33,6 +33,8 @@ func (h *packingHost) Awaited() wire.Slot {
 	return max((*Node)(h).signedPacksUntil(), h.books.askedThrough)
 }
 
+func (h *packingHost) Lead() wire.Slot { return (*Node)(h).lead() }
+
 func (h *packingHost) Signs() bool {
 	n := (*Node)(h)
 	return n.standing.placed && n.standing.signing && n.standing.introduced && !n.diskFull() && !n.follower.Doubted()
@@ -61,6 +63,8 @@ func (h *packingHost) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) {
 // Spare leaves the disk's reserve twice, so that drafts never have live batches refused.
 func (h *packingHost) Spare() uint64 { return h.room.Free() - min(h.room.Free(), 2*reserveBytes) }
 
+func (h *packingHost) NeedRoom(needed bool) { h.room.Press(needed) }
+
 func (h *packingHost) Tight() bool { return h.room.Tight() }
 
 func (h *packingHost) ClaimArchive(done func(bool, error)) { h.archiver.Claim(done) }
@@ -72,7 +76,7 @@ func (n *Node) heldThrough() wire.Slot {
 
 // signedPacksUntil is the last slot that can order a pack with a receipt from before the start. It is zero until the node is placed.
 func (n *Node) signedPacksUntil() wire.Slot {
-	if s := &n.standing; !s.placed || n.neverSigned() || n.packs.NextEnd() > n.oldNewest() {
+	if s := &n.standing; !s.placed || n.neverSigned() || n.packs.SignedFrom() > n.oldNewest() {
 		return s.target
 	}
 	p := n.cfg.Network.Params

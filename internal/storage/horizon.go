@@ -39,9 +39,9 @@ func (n *Node) horizonAt(newest wire.Slot) wire.Slot {
 func (n *Node) outlived() bool { return n.standing.placed && n.follower.Head() >= n.oldHorizon() }
 
 // oldNewest is the latest slot that a placed node may have known before its start. That may be later than the sequencers named.
-func (n *Node) oldNewest() wire.Slot {
-	return n.standing.target + wire.GrantedLife(n.cfg.Network.Params)/leadShare
-}
+func (n *Node) oldNewest() wire.Slot { return n.standing.target + n.lead() }
+
+func (n *Node) lead() wire.Slot { return wire.GrantedLife(n.cfg.Network.Params) / leadShare }
 
 // oldHorizon is the highest last slot for which it may then have signed.
 func (n *Node) oldHorizon() wire.Slot {

@@ -105,11 +105,11 @@ func (u usage) allReleasable(releasable spans.Set[wire.Slot], packsKeepUp bool) 
 // slots is for a usage that knows its oldest.
 func (u usage) slots() slots { return slots{After: u.Oldest - 1, Until: max(u.Oldest, u.Newest)} }
 
-// awaitsPacks reports whether shards stay on the disk until they are packed. They do while there is room, or packs keep up. The history
-// of an earlier release comes first and may take weeks, during which no backup could do without the archive.
+// awaitsPacks reports whether shards stay on the disk until they are packed. They do while there is room, or packs keep up,
+// but never in the room that their own pack needs. The history of an earlier release comes first and may take weeks, during which no backup could do without the archive.
 func (n *Node) awaitsPacks() bool {
 	earlier := !n.cfg.Network.RulesAt(n.packs.NextEnd()).Since6()
-	return !n.room.Full() && (!n.packs.Behind() || (!n.room.Tight() && !earlier))
+	return !n.room.Full() && !n.room.Pressed() && (!n.packs.Behind() || (!n.room.Tight() && !earlier))
 }
 
 // keptFrom is the first of the newest segments, which stay though they are packed, since they are quicker to read.

@@ -107,7 +107,7 @@ type round struct {
 
 func (n *Node) deliver(p *wire.ProvenSlice) {
 	k := &n.books
-	if k.checkpoint.scanning() || k.awaitsLeap {
+	if n.packs.Read(p); k.checkpoint.scanning() || k.awaitsLeap {
 		return
 	}
 	n.repairs.pace.observe(n.follower.Stretch() > 0, k.checkpoint.owed() > 0, n.cfg.Now())
@@ -129,6 +129,9 @@ func (n *Node) deliver(p *wire.ProvenSlice) {
 				n.inquire(d)
 			}
 		}
+	}
+	if n.standing.placed && !n.cleared() { // or it would learn of that slot only at a tick, if it has no batch
+		n.follower.Wake(n.oldHorizon())
 	}
 	n.judge()
 	if len(k.ordered) >= settleAtOrdered || (k.doubts > 0 && k.checkpoint.Lost == 0) {

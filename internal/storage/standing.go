@@ -109,6 +109,8 @@ func (n *Node) foundSlice(from wire.NodeID, p *wire.ProvenSlice) {
 	if pager := n.backfill.pager; pager != nil && pager.Awaits(from, p) { // it checks many at once
 		pager.Receive(from, p)
 		return
+	} else if n.packs.Awaits(from, p) {
+		return
 	}
 	isOld := n.follower.Found(from, p) || (n.backfill.pager != nil && p.Header.Slot <= n.backfill.pager.Until())
 	// Teaching also lets it store the batches of new chains while it catches up.

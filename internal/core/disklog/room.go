@@ -29,6 +29,7 @@ type Room struct {
 	reserve, free    uint64
 	every            time.Duration
 	tight, low, full bool
+	pressed          bool
 	lowGauge         prometheus.Gauge
 }
 
@@ -48,7 +49,13 @@ func WatchRoomEvery(cfg node.Config, reserve uint64, every time.Duration) *Room 
 func (r *Room) Full() bool { return r.full }
 
 // Tight reports whether all that can go to the archive should.
-func (r *Room) Tight() bool { return r.tight }
+func (r *Room) Tight() bool { return r.tight || r.pressed }
+
+// Press has the disk count as tight while its owner lacks the room for some work.
+func (r *Room) Press(pressed bool) { r.pressed = pressed }
+
+// Pressed reports whether it does.
+func (r *Room) Pressed() bool { return r.pressed }
 
 // Spent reports whether half of the reserve is gone too, so that the node should write nothing that can wait.
 func (r *Room) Spent() bool { return r.free < r.reserve/2 }

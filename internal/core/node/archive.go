@@ -64,16 +64,17 @@ type Archiving struct {
 type Packing struct {
 	// Pause lets a Work wait, so that its writes do not come all at once. It may be nil.
 	Pause func(time.Duration)
-	// RangeSlots and Patience replace the usual length of a pack and of a builder's turn, unless they are zero. Only tests set them.
-	// RangeSlots must be a power of two, and the same in all nodes.
+	// RangeSlots, PackBytes and Patience replace the usual bounds of a pack and of a builder's turn, unless they are zero. Only tests set
+	// them. The first two must be the same in all nodes, and RangeSlots a power of two.
 	RangeSlots wire.Slot
+	PackBytes  uint64
 	Patience   time.Duration
 }
 
-// RangeSlots make a pack. They take about 8 s at the peak, and 4 minutes in an idle log.
+// RangeSlots make one pack, or several if they are full. They take about 16 s at the peak, and 4 minutes in an idle log.
 const RangeSlots = 1024
 
-// Range is the length of a pack. Sequencers archive their slots at the same pace.
+// Range is the most slots of a pack. Sequencers archive their slots at the same pace.
 func (p Packing) Range() wire.Slot { return cmp.Or(p.RangeSlots, RangeSlots) }
 
 // DraftsDir is the folder in a storage node's Dir for the packs that it is working on. No start needs it, and no backup has it.

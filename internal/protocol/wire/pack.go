@@ -22,6 +22,9 @@ const MaxBlockPacks = 4
 // PacksStalledAfter is well past the turn of an absent builder, and the wait for an absent signer.
 const PacksStalledAfter = 10 * time.Minute
 
+// PacksBehindAfter is well past the lag that the wait for an absent signer leaves.
+const PacksBehindAfter = 5 * time.Minute
+
 const packVersion = 1
 
 // Pack names one storage group's history of the slots from First through Last. Package pack has the format of its bytes.

@@ -1,7 +1,10 @@
 package packing
 
 import (
+	"cmp"
+	"errors"
 	"slices"
+	"time"
 
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/retrieval"
@@ -10,7 +13,7 @@ import (
 )
 
 const (
-	// A pack ends before its range does once it has largeBytes. Its last slot and its open frames cannot take it past mostBytes.
+	// A pack ends before its lot does once it has largeBytes. Its last slot and its open frames cannot take it past mostBytes.
 	largeBytes, mostBytes = 2 << 30, 8 << 30
 	// A build fetches aheadBytes of sections before it has taken them in, and counts each for itemBytes more. It asks for blocksBytes at once.
 	aheadBytes, itemBytes, blocksBytes = 4 << 20, 1 << 10, 512 << 10
@@ -18,18 +21,19 @@ const (
 	stepBytes = 512 << 10
 )
 
-// build makes the draft of one range. It leaves out the sections of batches that the admins have given up, so nodes keep their shards of those.
+// build makes the draft of one lot. It leaves out the sections of batches that the admins have given up, so nodes keep their shards of those.
 type build struct {
-	of       *open
+	of       *lot
 	turn     uint32
 	group    uint8
 	lastLoss wire.Slot
 	draft    *draft
 	builder  *pack.Builder
+	began    time.Time
 
-	copies *offer      // or nil; see copy.go
-	index  *pack.Index // of that offer's pack, once it is here
-	failed bool        // to read that pack
+	copies  *offer      // or nil; see copy.go
+	index   *pack.Index // of that offer's pack, once it is here
+	failure error       // to read that pack
 
 	next, end wire.Slot // to ask for, and the last
 	asking    bool
@@ -37,7 +41,8 @@ type build struct {
 	queue     []*item // in the pack's order
 	launched  int     // of those
 	ahead     int     // bytes
-	working   bool
+	working   bool    // or resting after a step
+	ended     bool
 }
 
 // item is a block, or else one of its sections.
@@ -51,49 +56,63 @@ type item struct {
 
 func (it *item) cost() int { return int(it.ref.Length) + itemBytes }
 
-// startBuild works on the earliest range that is this node's to build or to copy. It gives up a later one for that, which may be stuck.
-func (c *Core) startBuild() {
-	coding, possible := c.coding()
-	isOwn := func(r *open) bool {
-		return possible && !r.built && c.builderOf(r.first, r.turn) == c.position && r.offerOf(r.turn) == nil
-	}
-	due := slices.IndexFunc(c.turns.ranges, func(r *open) bool { return c.signs() && (isOwn(r) || c.toCopy(r) != nil) })
-	if b := c.building; b != nil {
-		at := slices.Index(c.turns.ranges, b.of)
-		needed := at >= 0 && !b.failed && b.lastLoss == c.cfg.Network.LastLoss() && (b.copies == nil || !b.copies.shelved)
-		if b.working || (needed && (due < 0 || at < due || (at == due && (b.copies != nil || !isOwn(b.of))))) {
-			return
-		} else if b.copies == nil {
-			b.of.built = false
-		} else {
-			b.copies.copied = b.failed
+// startBuilds ends those that have become needless, and begins what is this node's to build or to copy, the earliest lot first.
+func (c *Core) startBuilds() {
+	for _, b := range slices.Clone(c.builds) {
+		if b.working {
+			continue
+		} else if b.failure != nil {
+			c.endBuild(b, b.failure)
+		} else if !c.needs(b) {
+			c.endBuild(b, errNeedless)
 		}
-		c.endBuild(b)
-		c.discard(b.draft)
 	}
-	if due < 0 {
-		return
+	coding, possible := c.coding()
+	for _, r := range c.turns.lots {
+		if !c.signs() || (len(c.builds)+len(c.drafts.served) >= jobsAtOnce && !c.isFirst(r.first)) {
+			return
+		}
+		for _, o := range r.offers {
+			if c.shouldCopy(o) {
+				o.copied = true
+				c.startBuild(&build{of: r, copies: o, end: o.pack.Last}, o.pack.Coding)
+			}
+		}
+		if !possible || r.built || r.last == 0 || c.ticks < r.restUntil || c.builderOf(r.first, r.turn) != c.position || r.offerOf(r.turn) != nil ||
+			slices.ContainsFunc(c.builds, func(b *build) bool { return b.of == r && b.copies == nil }) {
+			continue
+		} else if r.built = true; c.cfg.LostSlots.Overlaps(spans.Of(r.first-1, r.last)) {
+			r.add(newOffer(wire.Pack{Coding: coding, First: r.first, Last: r.last}, r.turn), c.ticks)
+		} else {
+			c.startBuild(&build{of: r, turn: r.turn, end: r.last}, coding)
+		}
 	}
-	r := c.turns.ranges[due]
-	b := &build{of: r, turn: r.turn, group: c.group, lastLoss: c.cfg.Network.LastLoss(), next: r.first, end: c.rangeEnd(r.first)}
-	if !isOwn(r) {
-		b.copies = c.toCopy(r)
-		b.copies.copied, coding, b.end = true, b.copies.pack.Coding, b.copies.pack.Last
-	} else if r.built = true; c.cfg.LostSlots.Overlaps(spans.Of(b.next-1, b.end)) {
-		r.add(newOffer(wire.Pack{Coding: coding, First: b.next, Last: b.end}, b.turn))
-		return
+}
+
+func (c *Core) needs(b *build) bool {
+	if !slices.Contains(c.turns.lots, b.of) || b.lastLoss != c.cfg.Network.LastLoss() {
+		return false
+	} else if o := b.copies; o != nil {
+		return c.isOpen(o) && !o.shelved
 	}
-	b.draft = c.newDraft(0, int(coding.Shards))
+	return !slices.ContainsFunc(b.of.offers, func(o *offer) bool { return o.turn >= b.turn && c.isVouched(o) })
+}
+
+func (c *Core) startBuild(b *build, coding wire.Coding) {
+	b.group, b.lastLoss, b.next, b.began = c.group, c.cfg.Network.LastLoss(), b.of.first, c.cfg.Now()
+	b.draft = c.newDraft(0, int(coding.Shards), memoryQuarters)
 	var err error
 	if b.builder, err = pack.NewBuilder(coding, b.draft.add); err != nil {
-		c.failed("build", r.first, err)
+		c.endBuild(b, err)
 		return
 	}
-	c.building = b
+	c.builds = append(c.builds, b)
 	c.stepBuild(b)
 }
 
-func (c *Core) endBuild(b *build) {
+// endBuild offers a pack that is finished. The node vouches for it without reading it again: it has checked each block and section that went
+// in, and the pack.Builder what came out. In a group that bears no liar that word would be the only one, so there it reads the draft first.
+func (c *Core) endBuild(b *build, err error) {
 	for _, it := range b.queue {
 		if it.want != nil {
 			it.want.Cancel()
@@ -102,10 +121,36 @@ func (c *Core) endBuild(b *build) {
 	if b.ask != nil {
 		b.ask.done = nil
 	}
-	c.building, c.turns.due = nil, true
+	b.ended, c.turns.due = true, true
+	c.builds = slices.DeleteFunc(c.builds, func(other *build) bool { return other == b })
+	o, job, count := b.copies, "copy", c.metrics.copied
+	if o == nil {
+		job, count = "build", c.metrics.built
+		if err != nil {
+			b.of.built, b.of.restUntil = false, c.ticks+restTicks
+		} else if b.of.offerOf(b.turn) == nil {
+			o = newOffer(b.draft.pack, b.turn)
+			b.of.add(o, c.ticks)
+		}
+	}
+	if err != nil && !errors.Is(err, errNeedless) && c.needs(b) {
+		c.failed(job, b.of.first, err)
+	}
+	if err != nil || o == nil || o.pack != b.draft.pack || !c.isOpen(o) {
+		c.discard(b.draft)
+		return
+	}
+	c.serve(o, b.draft)
+	count.Inc()
+	if c.took(job, b.began); c.members().Liars > 0 && !c.isVouched(o) && c.signs() {
+		c.vouch(o)
+	}
 }
 
 func (c *Core) stepBuild(b *build) {
+	if b.ended {
+		return
+	}
 	for ; b.launched < len(b.queue) && b.ahead < aheadBytes; b.launched++ {
 		it := b.queue[b.launched]
 		if b.ahead += it.cost(); it.block == nil && c.cfg.Network.GivenUp(it.batch.Slot, b.group, it.batch.Root) == 0 {
@@ -150,43 +195,30 @@ func (b *build) enqueue(block *wire.FinalBlock) {
 	}
 }
 
-// takeIn adds the items that are ready, and offers the pack if that ends it.
+// takeIn adds the items that are ready.
 func (c *Core) takeIn(b *build) {
-	count := 0
-	for bytes := 0; count < b.launched && b.queue[count].want == nil && bytes < stepBytes; count++ {
-		bytes += b.queue[count].cost()
+	count, bytes := 0, 0
+	for ; count < b.launched && b.queue[count].want == nil && bytes < stepBytes; count++ {
+		bytes += int(b.queue[count].ref.Length) + sectionBytes
 	}
-	ready, spare := slices.Clone(b.queue[:count]), c.host.Spare()
+	ready, spare, began := slices.Clone(b.queue[:count]), c.host.Spare(), c.cfg.Now()
 	var err error
-	c.cfg.LongWork(func() {
-		if err = errNoRoom; spare > 2*wire.MaxBatchBytes+2*aheadBytes {
-			err = b.draft.write(func() error { return b.add(ready) })
-		}
-	}, func() {
+	c.cfg.LongWork(func() { err = b.draft.write(spare, func() error { return b.add(ready) }) }, func() {
 		for _, it := range ready {
 			b.ahead -= it.cost()
 		}
 		clear(b.queue[:count])
-		b.queue, b.launched, b.working, c.turns.due = b.queue[count:], b.launched-count, false, true
-		if err == nil && b.draft.trees == nil {
+		b.queue, b.launched = b.queue[count:], b.launched-count
+		if err != nil || b.draft.trees != nil {
+			c.endBuild(b, err)
+		} else if b.failure != nil || !c.needs(b) {
+			c.endBuild(b, cmp.Or(b.failure, errNeedless))
+		} else {
 			c.stepBuild(b)
-			return
-		}
-		if c.endBuild(b); err != nil {
-			c.failed("build", b.of.first, err)
-		}
-		switch o := b.copies; {
-		case err == nil && o != nil && o.pack == b.draft.pack:
-			c.serve(o, b.draft)
-			c.turns.news = true
-			c.metrics.copied.Inc()
-		case err == nil && o == nil && b.of.offerOf(b.turn) == nil:
-			o = newOffer(b.draft.pack, b.turn)
-			b.of.add(o)
-			c.serve(o, b.draft)
-			c.metrics.built.Inc()
-		default:
-			c.discard(b.draft)
+			c.cfg.After(c.rest(c.pace(), bytes, began), func() {
+				b.working = false
+				c.stepBuild(b)
+			})
 		}
 	})
 }

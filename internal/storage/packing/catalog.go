@@ -133,7 +133,8 @@ func (c *Core) Forget() {
 	if g.walk != nil {
 		g.walk.done = nil
 	}
-	*g, c.turns.ranges = catalog{told: map[uint8][]wire.CatalogEntry{}, serving: g.serving, walkedAt: c.ticks}, nil
+	*g = catalog{told: map[uint8][]wire.CatalogEntry{}, serving: g.serving, walkedAt: c.ticks}
+	c.reviewLots()
 }
 
 // KnownThrough is a slot up to which the node knows of every pack that was ordered.
@@ -199,7 +200,11 @@ func (c *Core) followLog() {
 		}
 	}
 	if slices.Sort(agreeing); len(agreeing) > sequencers.Liars {
+		unknown := g.through == 0
 		g.through = max(g.through, agreeing[len(agreeing)-1-sequencers.Liars])
+		if unknown {
+			c.reviewLots()
+		}
 	}
 	if next != 0 && g.walk == nil {
 		c.walkBack(next, nil)
@@ -265,7 +270,7 @@ func (c *Core) learn(next []walked) {
 		c.owe(&w.Pack, w.signed)
 	}
 	c.dropLoose()
-	c.reviewRanges()
+	c.reviewLots()
 	c.followLog()
 }
 

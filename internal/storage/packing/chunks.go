@@ -1,6 +1,7 @@
 package packing
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -108,9 +109,17 @@ func (c *Core) readChunk(p *wire.Pack, at pack.Address, member uint8, done chunk
 		c.cfg.After(0, func() { done(nil, false) })
 		return
 	}
-	var chunk pack.Checked
+	chunk, found := d.inMemory(at)
+	if found && member != c.position { // whose answer is encoded at once
+		done(&chunk, false)
+		return
+	} else if found {
+		chunk.Data = bytes.Clone(chunk.Data)
+		c.cfg.After(0, func() { done(&chunk, false) })
+		return
+	}
 	var err error
-	c.cfg.Work(func() { chunk, err = d.chunk(at) }, func() {
+	c.cfg.Work(func() { chunk, err = d.inFile(at) }, func() {
 		if err != nil {
 			c.discard(d)
 			done(nil, false)

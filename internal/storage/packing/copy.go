@@ -1,78 +1,91 @@
 package packing
 
 import (
+	"errors"
 	"slices"
 
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// A zone with enough members has all of each batch. So one of them builds a vouched pack again, from its zone's shards and the pack's own
-// blocks, and the others take their stripes from that copy. The same program gives the same root. Where it does not, as when the builder
-// chose other shards to prove a section invalid, the stripes cross between zones after all. Nothing but traffic depends on a copy.
+// A zone with enough members has all of each batch. So one of them builds an offered pack again, from its zone's shards and the pack's own
+// blocks. It vouches if it gets the same root, and the others take their stripes from that copy. The same program gives the same root.
+// Where it does not, as when the builder chose other shards to prove a section invalid, the pack crosses between zones after all.
 
-// copier returns the member of this node's zone that is to copy an offer. There is none once the zone has a draft, or has waited long.
+var errOtherBlocks = errors.New("the pack's blocks are not the log's")
+
+// copier returns the member of this node's zone that is to copy an offer. There is none once the zone has a draft, or has waited long, or
+// that member has got its stripe elsewhere.
 func (c *Core) copier(o *offer) (member uint8, found bool) {
-	if !c.isVouched(o) || o.pack.Empty() || o.age > c.patience/4 || c.cfg.Zone == "" {
-		return 0, false
-	}
-	size, builder := c.members().Size(), c.builderOf(o.pack.First, o.turn)
-	var near []uint8
-	for i := range size {
-		if member := uint8((int(builder) + i) % size); c.shareZone(member, c.position) && !c.isAbsent(member) {
-			near = append(near, member)
-		}
-	}
-	if len(near) < c.members().Shards() || slices.ContainsFunc(near, o.drafters.Has) {
-		return 0, false
-	}
-	return near[0], true
+	member, found = c.copierFor(o, c.position)
+	return member, found && (!c.isVouched(o) || o.age <= c.patience/4) && o.receipts[member].Until == 0 &&
+		len(c.inZone(slices.Collect(o.drafters.All()), c.position)) == 0 && len(c.sources(o)) > 0
 }
 
+// awaitsCopy reports whether this node's zone is about to have a draft.
 func (c *Core) awaitsCopy(o *offer) bool {
 	member, found := c.copier(o)
-	return found && (member != c.position || !o.copied || (c.building != nil && c.building.copies == o))
+	return found && (member != c.position || !o.copied || c.isCopying(o))
 }
 
-// toCopy returns an offer of a range that this node should begin to copy, or nil.
-func (c *Core) toCopy(r *open) *offer {
-	for _, o := range r.offers {
-		if member, found := c.copier(o); found && member == c.position && !o.copied && !o.shelved {
-			return o
-		}
+func (c *Core) isCopying(o *offer) bool {
+	return slices.ContainsFunc(c.builds, func(b *build) bool { return b.copies == o })
+}
+
+// shouldCopy reports whether this node should begin to. One whose word is not needed waits for the vouchers.
+func (c *Core) shouldCopy(o *offer) bool {
+	if o.copied || o.shelved {
+		return false
 	}
-	return nil
+	member, found := c.copier(o)
+	return found && member == c.position && (c.isVouched(o) || slices.Index(c.checkers(o), member) < c.members().Liars)
 }
 
-// copyBlocks reads the next blocks from a draft of the pack, since each sequencer has other votes for them. A failure ends the build.
+// copyBlocks reads the next blocks from a draft of the pack, since each sequencer has other votes for them. It holds them to what a
+// pack.Verifier does: each is final, and they end with the log's.
 func (c *Core) copyBlocks(b *build, done func([]wire.FinalBlock)) {
 	o, p := b.copies, &b.copies.pack
-	from, found := c.source(o)
-	read := func(extent pack.Extent, decode func(stored []byte) error, then func()) {
-		c.readDraft(o, from, extent, decode, func(err error) {
-			if c.building == b && err == nil {
-				then()
-			} else if c.building == b { // which startBuild ends
-				b.failed, c.turns.due = true, true
+	goOn := func(err error) bool {
+		if err != nil && !b.ended {
+			b.failure, c.turns.due = err, true
+		}
+		return err == nil && !b.ended
+	}
+	if b.index == nil {
+		b.ask = c.getBlocks(p.Last, oneBlock, func(last []wire.FinalBlock) {
+			var index *pack.Index
+			hash := last[0].Block.Header.Hash()
+			c.readDraft(o, pack.IndexExtent(p), func(stored []byte) (err error) {
+				if index, err = pack.DecodeIndex(p, stored); err == nil && (p.LastBlock != hash || len(index.From(pack.Blocks, wire.Place{})) == 0) {
+					return errOtherBlocks
+				}
+				return err
+			}, func(err error) {
+				if goOn(err) {
+					b.index = index
+					c.copyBlocks(b, done)
+				}
+			})
+		})
+		return
+	}
+	var blocks []wire.FinalBlock
+	next := b.next
+	frame := b.index.From(pack.Blocks, wire.Place{Slot: next})[0]
+	c.readDraft(o, frame.Extent(), func(stored []byte) error {
+		sound := true
+		err := frame.Blocks(stored, func(block *wire.FinalBlock) {
+			if sound = sound && block.Block.Header.Slot == next+wire.Slot(len(blocks)) && block.Verify(c.cfg.Network) == nil; sound {
+				blocks = append(blocks, *block)
 			}
 		})
-	}
-	if b.failed = !found; b.failed {
-		c.turns.due = true
-	} else if b.index == nil {
-		var index *pack.Index
-		read(pack.IndexExtent(p), func(stored []byte) (err error) {
-			index, err = pack.DecodeIndex(p, stored)
-			return err
-		}, func() {
-			b.index = index
-			c.copyBlocks(b, done)
-		})
-	} else {
-		var blocks []wire.FinalBlock
-		frame := b.index.From(pack.Blocks, wire.Place{Slot: b.next})[0] // which a vouched pack has, and which begins with that slot
-		read(frame.Extent(), func(stored []byte) error {
-			return frame.Blocks(stored, func(block *wire.FinalBlock) { blocks = append(blocks, *block) })
-		}, func() { done(blocks) })
-	}
+		if err == nil && !sound {
+			return errOtherBlocks
+		}
+		return err
+	}, func(err error) {
+		if goOn(err) {
+			done(blocks)
+		}
+	})
 }

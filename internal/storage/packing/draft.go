@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,48 +15,97 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// lingerTicks is how long a draft outlasts its offer, for a member that is still copying its stripe.
-const lingerTicks = 4 * ticksPerSecond
+const (
+	// lingerTicks is how long a draft outlasts its offer, for a member that is still copying its stripe.
+	lingerTicks = 4 * ticksPerSecond
+	// A draft of every stripe has memory for memoryQuarters of packBytes, which holds a pack at half the rate. One of a single stripe
+	// has memory for stripeQuarters.
+	memoryQuarters, stripeQuarters = 9, 3
+	// spareTicks is how long buffers wait for the next draft. Fresh memory costs more than filling it.
+	spareTicks = 120 * ticksPerSecond
+)
 
 var errNoRoom = errors.New("the disk has no room for a draft")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// draft is a file with the chunks of some stripes, row by row. Nothing depends on it: it is not synced, and a start deletes it.
+// draft has the chunks of some stripes, row by row. Those that its memory cannot hold go to a file, which is not synced, and which a
+// start deletes.
 type draft struct {
-	fs    vfs.FS
-	path  string
 	first uint8 // stripe
 	width int   // the number of stripes
-	file  vfs.File
 	size  int64
-	sums  []uint32 // of its chunks, in the file's order
+
+	buffers *buffers
+	memory  uint64   // that it may still take
+	chunks  [][]byte // the first
+
+	fs    vfs.FS
+	path  string
+	file  vfs.File // while a Work writes
+	spare uint64   // of the disk, for that Work
+	sums  []uint32 // of the other chunks
 
 	// These are set once it has every chunk.
 	pack    wire.Pack
 	trees   []pack.Tree
 	provers []pack.Prover
-	usedAt  int // the tick in which an offer last had it
+	usedAt  int // the tick in which an offer last needed it
 }
 
 type drafts struct {
-	made   int
-	served []*draft // each has every stripe
+	made, madeAt int      // their number, and the tick of the last
+	served       []*draft // each has every stripe
+	buffers      buffers
+	// crampedUntil is the tick up to which the next pack counts as lacking room on the disk.
+	crampedUntil int
+}
+
+// buffers are whole chunks that no draft has. Works may take them.
+type buffers struct {
+	sync.Mutex
+	free [][]byte
+}
+
+func (b *buffers) copyOf(data []byte) []byte {
+	var buffer []byte
+	if b.Lock(); len(b.free) > 0 && len(data) == pack.ChunkBytes {
+		buffer, b.free = b.free[len(b.free)-1], b.free[:len(b.free)-1]
+	}
+	b.Unlock()
+	return append(buffer[:0], data...)
+}
+
+func (b *buffers) give(chunks [][]byte) {
+	b.Lock()
+	defer b.Unlock()
+	b.free = append(b.free, slices.DeleteFunc(chunks, func(data []byte) bool { return len(data) < pack.ChunkBytes })...)
+}
+
+func (b *buffers) drop() {
+	b.Lock()
+	defer b.Unlock()
+	b.free = nil
 }
 
 func (c *Core) draftsDir() string { return c.cfg.FS.PathJoin(c.cfg.Dir, node.DraftsDir) }
 
 func (c *Core) clearDrafts() error { return c.cfg.FS.RemoveAll(c.draftsDir()) }
 
-func (c *Core) newDraft(first uint8, width int) *draft {
-	c.drafts.made++
-	return &draft{fs: c.cfg.FS, path: c.cfg.FS.PathJoin(c.draftsDir(), fmt.Sprint(c.drafts.made)), first: first, width: width}
+func (c *Core) newDraft(first uint8, width int, quarters uint64) *draft {
+	all := &c.drafts
+	all.made, all.madeAt = all.made+1, c.ticks
+	return &draft{
+		first: first, width: width, buffers: &all.buffers, memory: c.packBytes / 4 * quarters,
+		fs: c.cfg.FS, path: c.cfg.FS.PathJoin(c.draftsDir(), fmt.Sprint(all.made)),
+	}
 }
 
 // serve has an offer's draft answer for every stripe.
 func (c *Core) serve(o *offer, d *draft) {
 	o.draft, d.usedAt, c.drafts.served = d, c.ticks, append(c.drafts.served, d)
 	o.drafters.Add(c.position)
+	c.turns.news = true
 }
 
 // draftOf returns one with every stripe of a pack, or nil.
@@ -66,9 +116,10 @@ func (c *Core) draftOf(p *wire.Pack) *draft {
 	return nil
 }
 
+// dropDrafts runs at each tick.
 func (c *Core) dropDrafts() {
 	for o := range c.offers() {
-		if o.draft != nil {
+		if o.heldAt = c.ticks; o.draft != nil {
 			o.draft.usedAt = c.ticks
 		}
 	}
@@ -77,8 +128,20 @@ func (c *Core) dropDrafts() {
 			c.discard(d)
 		}
 	}
+	if c.ticks-c.drafts.madeAt > spareTicks {
+		c.drafts.buffers.drop()
+	}
+	c.host.NeedRoom(c.ticks < c.drafts.crampedUntil)
 }
 
+// noteSigner follows a member's first receipt for an offer. Nobody needs the draft once all have their stripes.
+func (c *Core) noteSigner(r *lot, o *offer) {
+	if r.movedAt = c.ticks; o.draft != nil && o.signers() == len(o.receipts) {
+		c.discard(o.draft)
+	}
+}
+
+// discard must not run while a Work has the draft.
 func (c *Core) discard(d *draft) {
 	c.drafts.served = slices.DeleteFunc(c.drafts.served, func(other *draft) bool { return other == d })
 	for o := range c.offers() {
@@ -87,31 +150,54 @@ func (c *Core) discard(d *draft) {
 			o.drafters.Remove(c.position)
 		}
 	}
-	c.cfg.Work(func() { _ = d.fs.Remove(d.path) }, func() {}) // the next start deletes one that stays
+	d.buffers.give(d.chunks)
+	if d.chunks, c.turns.due = nil, true; d.memory == 0 {
+		c.cfg.Work(func() { _ = d.fs.Remove(d.path) }, func() {}) // the next start deletes one that stays
+	}
 }
 
-// The methods of a draft belong in a Work.
+// inMemory returns a chunk of a finished draft, unless that is in the file. Its data is only lent, until the event ends.
+func (d *draft) inMemory(at pack.Address) (_ pack.Checked, found bool) {
+	column := int(at.Stripe - d.first)
+	if i := at.Row*d.width + column; i < len(d.chunks) {
+		return d.provers[column].Own(at.Row, d.chunks[i]), true
+	}
+	return pack.Checked{}, false
+}
 
-// write lets fill call add. A draft of no stripes has no file.
-func (d *draft) write(fill func() error) (err error) {
-	if d.width == 0 {
-		return fill()
-	} else if err = d.fs.MkdirAll(d.fs.PathDir(d.path), 0o700); err != nil {
-		return err
+// The other methods of a draft belong in a Work.
+
+// write lets fill call add, which takes no more of the disk than is spare.
+func (d *draft) write(spare uint64, fill func() error) error {
+	d.spare = spare
+	err := fill()
+	if d.file != nil {
+		err, d.file = errors.Join(err, d.file.Close()), nil
 	}
-	if d.file, err = d.fs.OpenReadWrite(d.path, vfs.WriteCategoryUnspecified); err != nil {
-		return err
-	}
-	return errors.Join(fill(), d.file.Close())
+	return err
 }
 
 // add is a pack.Sink, which passes over the chunks of other stripes.
-func (d *draft) add(at pack.Address, data []byte) error {
+func (d *draft) add(at pack.Address, data []byte) (err error) {
+	length := uint64(len(data))
 	if at.Stripe < d.first || int(at.Stripe-d.first) >= d.width {
 		return nil
+	} else if d.size += int64(length); length < d.memory {
+		d.memory, d.chunks = d.memory-length, append(d.chunks, d.buffers.copyOf(data))
+		return nil
+	} else if d.memory = 0; length > d.spare {
+		return errNoRoom
 	}
-	_, err := d.file.WriteAt(data, d.size)
-	d.size, d.sums = d.size+int64(len(data)), append(d.sums, crc32.Checksum(data, castagnoli))
+	if d.file == nil {
+		if err = d.fs.MkdirAll(d.fs.PathDir(d.path), 0o700); err != nil {
+			return err
+		} else if d.file, err = d.fs.OpenReadWrite(d.path, vfs.WriteCategoryUnspecified); err != nil {
+			d.file = nil
+			return err
+		}
+	}
+	_, err = d.file.WriteAt(data, int64(len(d.sums))*pack.ChunkBytes)
+	d.spare, d.sums = d.spare-length, append(d.sums, crc32.Checksum(data, castagnoli))
 	return err
 }
 
@@ -122,18 +208,41 @@ func (d *draft) finish(built *pack.Built) {
 	}
 }
 
-// chunk reads from a finished draft. The node has worked out the pack's root from the very bytes that it wrote, so only its disk can
+// inFile reads a chunk of a finished draft. The node has worked out the pack's root from the very bytes that it wrote, so only its disk can
 // have changed them, and a checksum takes the place of the root.
-func (d *draft) chunk(at pack.Address) (pack.Checked, error) {
+func (d *draft) inFile(at pack.Address) (pack.Checked, error) {
 	file, err := d.fs.Open(d.path)
 	if err != nil {
 		return pack.Checked{}, err
 	}
 	defer file.Close()
 	data, column := make([]byte, pack.ChunkLength(&d.pack, at.Row)), int(at.Stripe-d.first)
-	_, err = io.ReadFull(io.NewSectionReader(file, int64(at.Row*d.width)*pack.ChunkBytes+int64(column*len(data)), int64(len(data))), data)
-	if err == nil && crc32.Checksum(data, castagnoli) != d.sums[at.Row*d.width+column] {
+	i := (at.Row-pack.Rows(&d.pack))*d.width + column + len(d.sums) // counted from the end, since the loop may discard the other chunks
+	_, err = io.ReadFull(io.NewSectionReader(file, int64(i)*pack.ChunkBytes, int64(len(data))), data)
+	if err == nil && crc32.Checksum(data, castagnoli) != d.sums[i] {
 		err = errDamaged
 	}
 	return d.provers[column].Own(at.Row, data), err
+}
+
+// stripeReader reads a finished draft of one stripe.
+type stripeReader struct {
+	*draft
+	rest io.ReaderAt // its file, if it has one
+}
+
+func (s stripeReader) ReadAt(buf []byte, offset int64) (count int, err error) {
+	for count < len(buf) && offset < s.size {
+		row := int(offset / pack.ChunkBytes)
+		if row >= len(s.chunks) {
+			read, err := s.rest.ReadAt(buf[count:], offset-int64(len(s.chunks))*pack.ChunkBytes)
+			return count + read, err
+		}
+		read := copy(buf[count:], s.chunks[row][offset%pack.ChunkBytes:])
+		count, offset = count+read, offset+int64(read)
+	}
+	if count < len(buf) {
+		err = io.EOF
+	}
+	return count, err
 }

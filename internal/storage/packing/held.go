@@ -39,6 +39,7 @@ type holdings struct {
 	checking int
 	looking  bool // for the pack of the next check
 
+	mending   bool
 	mendAfter int
 	mended    wire.Slot // the last slot of the pack whose repair was tried last
 }
@@ -247,7 +248,7 @@ func (c *Core) doubtAll() {
 func (c *Core) startMending() {
 	h := &c.held
 	lacking := h.lacking()
-	if c.shelving || len(lacking) == 0 || c.ticks < h.mendAfter {
+	if h.mending || len(lacking) == 0 || c.ticks < h.mendAfter {
 		return
 	}
 	wanted := lacking.Without(h.broken...)
@@ -258,9 +259,9 @@ func (c *Core) startMending() {
 	if len(later) == 0 {
 		later = wanted
 	}
-	c.shelving = true
+	h.mending = true
 	c.find(later[0].After+1, func(p *wire.Pack) {
-		if c.shelving = false; p != nil {
+		if h.mending = p != nil && !c.shelving[*p]; h.mending {
 			c.mend(p)
 		}
 	})
@@ -269,8 +270,9 @@ func (c *Core) startMending() {
 func (c *Core) mend(p *wire.Pack) {
 	h := &c.held
 	h.mended = p.Last
-	c.shelve(p, func(d *draft, done func(error)) { c.recode(p, d, c.rowsOfHolders(p), done) }, func(written bool, err error) {
-		if err != nil {
+	flatOut := func() pace { return 0 }
+	c.shelve(p, flatOut, func(d *draft, done func(error)) { c.recode(p, d, nil, done) }, func(written bool, err error) {
+		if h.mending = false; err != nil {
 			h.mendAfter = c.ticks + restTicks
 			c.failed("repair", p.First, err)
 			return

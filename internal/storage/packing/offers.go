@@ -2,6 +2,7 @@ package packing
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -10,10 +11,10 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// keptOffers of each range are remembered: those of the latest turns.
+// keptOffers of each lot are remembered: those of the latest turns.
 const keptOffers = 3
 
-// offer is a pack that may be ordered. A node takes one for each range and turn, which bounds what liars can have it verify and store.
+// offer is a pack that may be ordered. A node takes one for each lot and turn, which bounds what liars can have it verify and store.
 type offer struct {
 	pack     wire.Pack
 	turn     uint32
@@ -27,16 +28,18 @@ type offer struct {
 	unsound, shelved bool
 	copied           bool // it has begun to build the same pack for its zone
 	tries, restUntil int
+	switches         int // to another source, since one has failed
+	heldAt           int // the last tick in which its lot had it
 }
 
 func newOffer(p wire.Pack, turn uint32) *offer {
 	return &offer{pack: p, turn: turn, receipts: make([]wire.PackReceipt, p.Coding.Shards)}
 }
 
-// offers yields those of the earliest range first, and in each range the newest.
+// offers yields those of the earliest lot first, and in each lot the newest.
 func (c *Core) offers() iter.Seq[*offer] {
 	return func(yield func(*offer) bool) {
-		for _, r := range c.turns.ranges {
+		for _, r := range c.turns.lots {
 			for _, o := range slices.Backward(r.offers) {
 				if !yield(o) {
 					return
@@ -48,18 +51,28 @@ func (c *Core) offers() iter.Seq[*offer] {
 
 func (c *Core) isVouched(o *offer) bool { return len(o.vouchers) > c.members().Liars }
 
+// signers counts the members that have ever given a receipt.
+func (o *offer) signers() (count int) {
+	for i := range o.receipts {
+		if o.receipts[i].Until != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// isOpen reports whether an offer may yet be ordered.
+func (c *Core) isOpen(o *offer) bool {
+	r := c.lotAt(o.pack.First)
+	return r != nil && slices.Contains(r.offers, o)
+}
+
 // add puts an offer in the place of any other of its turn.
-func (r *open) add(o *offer) {
+func (r *lot) add(o *offer, tick int) {
+	r.movedAt, o.heldAt = tick, tick
 	r.offers = append(slices.DeleteFunc(r.offers, func(other *offer) bool { return other.turn == o.turn }), o)
 	slices.SortFunc(r.offers, func(a, b *offer) int { return cmp.Compare(a.turn, b.turn) })
 	r.offers = r.offers[max(len(r.offers)-keptOffers, 0):]
-}
-
-func (c *Core) rangeAt(first wire.Slot) *open {
-	if at := slices.IndexFunc(c.turns.ranges, func(r *open) bool { return r.first == first }); at >= 0 {
-		return c.turns.ranges[at]
-	}
-	return nil
 }
 
 func (c *Core) tellOffers() {
@@ -69,7 +82,7 @@ func (c *Core) tellOffers() {
 		if o.shelved {
 			told.Receipt = &o.receipts[c.position]
 		}
-		if len(o.vouchers) > 0 {
+		if len(o.vouchers) > 0 && len(m.Offers) < wire.MaxPackOffers {
 			m.Offers = append(m.Offers, told)
 		}
 	}
@@ -99,7 +112,7 @@ func (c *Core) hearOffers(from uint8, m *wire.PackOffers) {
 
 // hearOffer reports whether each signature that it has checked was true.
 func (c *Core) hearOffer(from uint8, told *wire.PackOffer) bool {
-	r, n, members := c.rangeAt(told.Pack.First), c.cfg.Network, c.members()
+	r, n, members := c.lotAt(told.Pack.First), c.cfg.Network, c.members()
 	if r == nil || !c.fits(&told.Pack) {
 		return true
 	}
@@ -112,10 +125,10 @@ func (c *Core) hearOffer(from uint8, told *wire.PackOffer) bool {
 			return false
 		}
 		o = newOffer(told.Pack, told.Turn)
-		r.add(o)
-	case o == nil && told.Turn <= r.turn && from == c.builderOf(r.first, told.Turn):
+		r.add(o, c.ticks)
+	case o == nil && told.Turn <= r.turn && from == c.builderOf(r.first, told.Turn) && r.mayEnd(&told.Pack):
 		o = newOffer(told.Pack, told.Turn)
-		r.add(o)
+		r.add(o, c.ticks)
 	}
 	if o == nil || o.pack != told.Pack {
 		return true
@@ -137,7 +150,10 @@ func (c *Core) hearOffer(from uint8, told *wire.PackOffer) bool {
 		if !c.signedBy(receipt.Endorsement, o.pack.ReceiptDigest(n, receipt.Until)) {
 			return false
 		}
-		o.receipts[from] = *receipt
+		first := o.receipts[from].Until == 0
+		if o.receipts[from] = *receipt; first {
+			c.noteSigner(r, o)
+		}
 	}
 	return true
 }
@@ -147,24 +163,31 @@ func (c *Core) signedBy(e wire.Endorsement, digest sig.Hash) bool {
 	return int(e.Index) < members.Size() && !members.Members[e.Index].Vacant() && members.Members[e.Index].Key.Verify(digest, e.Signature)
 }
 
-// fits holds a pack to what an honest builder makes, so that a liar can neither cut the log into crumbs, nor choose a costly rate.
+// fits holds a pack to what an honest builder makes, so that a liar cannot choose a costly rate.
 func (c *Core) fits(p *wire.Pack) bool {
-	members, end := c.members(), c.rangeEnd(p.First)
+	members := c.members()
 	signers := int(p.Coding.Needed) + pack.Margin(members)
 	return p.Check() == nil && p.Coding.Group == c.group && int(p.Coding.Shards) == members.Size() &&
-		signers >= c.fewestSigners() && signers <= members.Size() &&
-		(p.Last == end || (p.Last < end && p.Bytes >= largeBytes)) && p.Bytes <= mostBytes
+		signers >= c.fewestSigners() && signers <= members.Size() && p.Last <= c.rangeEnd(p.First) && p.Bytes <= mostBytes
+}
+
+// mayEnd keeps a builder from cutting the log into crumbs. An offer with its vouchers has passed it at an honest member.
+func (r *lot) mayEnd(p *wire.Pack) bool {
+	return p.Last == r.last || (p.Last < r.last && p.Bytes >= largeBytes)
 }
 
 // addVoucher gives the signers a whole turn once the offer has enough.
 func (c *Core) addVoucher(o *offer, v wire.Endorsement) {
-	if c.isVouched(o) || !o.vouchers.Add(v) || !c.isVouched(o) {
+	r := c.lotAt(o.pack.First)
+	if r == nil || c.isVouched(o) || !o.vouchers.Add(v) {
+		return
+	} else if r.movedAt = c.ticks; !c.isVouched(o) {
 		return
 	}
-	if r := c.rangeAt(o.pack.First); r != nil && o.turn >= r.turn {
+	if o.turn >= r.turn {
 		r.begin(o.turn)
 	}
-	o.age = 0
+	o.age, c.turns.due = 0, true
 }
 
 // ReceiptLife is how far past the newest slot a receipt expires. A report lands within that. It is well under a batch's life, since a
@@ -184,11 +207,18 @@ func (c *Core) receiptLife() (newest, life wire.Slot) {
 func (c *Core) renewReceipts() {
 	newest, life := c.receiptLife()
 	for o := range c.offers() {
-		own := &o.receipts[c.position]
+		r, own := c.lotAt(o.pack.First), &o.receipts[c.position]
+		if from := c.signedFrom(r.first, cmp.Or(r.last, c.rangeEnd(r.first))); o.shelved && newest < from {
+			c.host.Wake(from)
+			continue
+		}
 		if o.shelved && own.Until < newest+life-life/4 && c.signs() {
+			first := own.Until == 0
 			own.Index, own.Until = c.position, newest+life
 			own.Signature = c.cfg.Key.Sign(o.pack.ReceiptDigest(c.cfg.Network, own.Until))
-			c.turns.news, c.turns.due = true, true
+			if c.turns.news, c.turns.due = true, true; first {
+				c.noteSigner(r, o)
+			}
 		}
 		if o.shelved && own.Until != 0 { // or a log without batches could outrun every receipt
 			c.host.Wake(own.Until - (life - life/4) + 1)
@@ -209,41 +239,45 @@ func (c *Core) certificate(o *offer) *wire.PackCertificate {
 // certify sends the next pack's certificate, once a tick until it is ordered.
 func (c *Core) certify() {
 	t := &c.turns
-	if len(t.ranges) == 0 || t.certifiedAt == c.ticks {
+	if len(t.lots) == 0 || (t.certifiedAt == c.ticks && t.certified == t.lots[0].first) {
 		return
 	}
-	for _, o := range t.ranges[0].offers {
+	for _, o := range t.lots[0].offers {
 		if cert := c.certificate(o); cert != nil {
-			t.certifiedAt = c.ticks
+			t.certifiedAt, t.certified = c.ticks, o.pack.First
 			c.cfg.Send(cert, c.cfg.Network.Sequencers().Nodes...)
 			return
 		}
 	}
 }
 
-// source picks a member to copy an offer's chunks from, in its own zone if it can, and another after each failure.
+// sources lists the members that say they serve an offer's draft.
+func (c *Core) sources(o *offer) []uint8 {
+	return slices.DeleteFunc(slices.Collect(o.drafters.All()), c.isSilent)
+}
+
+// source picks the member to ask for an offer's next chunks: this node or one of its zone at first, and another after each failure. A liar
+// may send them slowly, so time moves the choice on too. No chunk is lost by that.
 func (c *Core) source(o *offer) (member uint8, found bool) {
-	drafters := slices.DeleteFunc(slices.Collect(o.drafters.All()), c.isSilent)
-	near := slices.DeleteFunc(slices.Clone(drafters), func(member uint8) bool { return !c.shareZone(member, c.position) })
-	if len(drafters) == 0 {
+	all, switches := c.sources(o), o.switches+o.age/max(c.patience/2, 1)
+	if o.draft != nil {
+		return c.position, true
+	} else if len(all) == 0 {
 		return 0, false
-	} else if len(near) > 0 && o.tries == 0 {
-		drafters = near
+	} else if near := c.inZone(all, c.position); len(near) > 0 && switches == 0 {
+		all = near
 	}
-	return drafters[(int(c.position)+o.tries)%len(drafters)], true
+	return all[(int(c.position)+switches)%len(all)], true
 }
 
 func (c *Core) isSilent(member uint8) bool {
 	return member != c.position && c.ticks-c.turns.peers[member].heardAt > silentTicks
 }
 
-// readPatience is the ticks that one try at reading an offer's draft may take.
-func (c *Core) readPatience(o *offer) int { return (1 + o.tries) * c.patience / 2 }
-
-// rest follows a job on an offer that has failed.
-func (c *Core) rest(o *offer, job string, err error) {
+// failedOn follows a job on an offer that has failed.
+func (c *Core) failedOn(o *offer, job string, err error) {
 	o.tries, o.restUntil = o.tries+1, c.ticks+restTicks
-	if c.rangeAt(o.pack.First) != nil { // or else its drafts are gone for a good reason
+	if c.isOpen(o) && !errors.Is(err, errNeedless) { // or else its drafts are gone for a good reason
 		c.failed(job, o.pack.First, err)
 	}
 }

@@ -3,50 +3,62 @@ package packing
 import (
 	"io"
 	"time"
-
-	"harborline.example/harborline/internal/protocol/pack"
-	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// All members shelve their stripes at once. Flat out, that would fill the loops of the few who have the draft, and every sync would
-// wait for what the disk has just taken. So each stage is spread over its time, of which the disk needs most. Together they are
-// shorter than a range at the peak.
+// Flat out, each step of a pack would be a burst that holds up live batches: in the loops of those who serve it, and on the disks. So
+// each takes its time, and the less the more lots wait. The steps thus speed up until they keep up with the log, and no further.
+
 const (
-	copyTime, writeTime, readBackTime = 3 * time.Second, 8 * time.Second, time.Second
-	// A stripe under leastPacedBytes takes less time, and a larger one no more.
-	leastPacedBytes = 128 << 20
-	// A stage pauses once for each writeBytes, since shorter pauses take longer than they should.
+	// A step takes calmPerMiB for each MiB of its pack while no other lot waits, and no time once hastyLots do.
+	calmPerMiB, hastyLots = 25 * time.Millisecond, 12
+	// The step that stores a stripe has these shares, in percent. The disk needs most.
+	copyShare, writeShare, readBackShare = 30, 60, 10
+	// A Work pauses once for each writeBytes, since shorter pauses take longer than they should.
 	writeBytes = 256 << 10
 )
 
-// pace holds back the Works on one stripe. The zero value never does.
-type pace struct {
-	pause func(time.Duration)
-	bytes uint64
-}
+// pace is the time for each MiB. The zero value holds nothing back.
+type pace time.Duration
 
-// paceOf is zero if there is no time to spare.
-func (c *Core) paceOf(p *wire.Pack) pace {
-	if len(c.turns.ranges) > openRanges/2 || len(c.held.lacking()) > 0 {
-		return pace{}
+func (c *Core) pace() pace {
+	if c.Behind() {
+		return 0
 	}
-	return pace{c.cfg.Archiving.Packing.Pause, max(pack.StripeBytes(p), leastPacedBytes)}
+	return pace(calmPerMiB) * pace(max(hastyLots-len(c.turns.lots), 0)) / hastyLots
 }
 
-// wait comes before a stage takes some bytes from an offset on.
-func (p pace) wait(stage time.Duration, offset int64, bytes int) {
-	if steps := (offset+int64(bytes))/writeBytes - offset/writeBytes; p.pause != nil && steps > 0 {
-		p.pause(time.Duration(steps) * (stage * writeBytes / time.Duration(p.bytes)))
-	}
+// ofStripe is the pace of one share in storing a stripe, which stands for so many times its bytes.
+func (p pace) ofStripe(needed uint8, share int) pace { return p * pace(needed) * pace(share) / 100 }
+
+func (p pace) of(bytes int) time.Duration { return time.Duration(p) * time.Duration(bytes) >> 20 }
+
+// rest is what is left of the time for some bytes, which a job began to take in at some moment.
+func (c *Core) rest(p pace, bytes int, began time.Time) time.Duration {
+	return max(p.of(bytes)-c.cfg.Now().Sub(began).Abs(), 0)
 }
 
-// paced is read in writeTime.
-type paced struct {
-	io.ReaderAt
+// brake holds back a Work that cannot return to the loop in between. The zero value never does.
+type brake struct {
 	pace
+	pause func(time.Duration)
 }
 
-func (p paced) ReadAt(buf []byte, offset int64) (int, error) {
-	p.wait(writeTime, offset, len(buf))
-	return p.ReaderAt.ReadAt(buf, offset)
+func (c *Core) brake(p pace) brake { return brake{p, c.cfg.Archiving.Packing.Pause} }
+
+// wait comes before some bytes are taken from an offset on.
+func (b brake) wait(offset int64, bytes int) {
+	if steps := (offset+int64(bytes))/writeBytes - offset/writeBytes; b.pause != nil && b.pace > 0 && steps > 0 {
+		b.pause(b.of(int(steps) * writeBytes))
+	}
+}
+
+// braked is read at a pace.
+type braked struct {
+	io.ReaderAt
+	brake
+}
+
+func (b braked) ReadAt(buf []byte, offset int64) (int, error) {
+	b.wait(offset, len(buf))
+	return b.ReaderAt.ReadAt(buf, offset)
 }

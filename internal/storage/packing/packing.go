@@ -1,31 +1,31 @@
 // Package packing is the part of a storage node that turns history into packs, and keeps its stripe of each. It deletes no shard and
 // no stripe. Package pack has the format, and journal/packs.md the reasons.
 //
-// The log is cut into ranges of a fixed number of slots. For each, the members take turns (turns.go):
+// The log is cut into lots, each of which becomes a pack (lots.go). Several are at work at once, at the log's pace (pace.go). For each, the
+// members take turns (turns.go, roles.go):
 //
-//  1. One builds a draft of the pack from the blocks and the sections (build.go).
-//  2. More members than may lie each read the draft, verify it against the log, and vouch for it (vouch.go).
+//  1. One builds a draft of the pack from the blocks and the sections (build.go), and so does one in each other zone (copy.go).
+//  2. More members than may lie vouch for it: those, and others that read a draft and verify it against the log (vouch.go).
 //  3. Every member stores its stripe, reads it back, and gives a receipt (shelve.go).
 //  4. Any member that has enough receipts sends the certificate to the sequencers (offers.go).
 //
 // These hold whatever the clocks say, and whoever builds:
 //
-//   - A voucher is signed only for a pack that has passed this node's own pack.Verifier, or for an empty pack
-//     of slots that its operator has given up.
+//   - A voucher is signed only for a pack that this node has built from blocks and sections that it has checked, or that has passed its
+//     own pack.Verifier, or for an empty pack of slots that its operator has given up.
 //   - A receipt is signed only for a pack with its vouchers, whose stripe this start has read back from where it is kept.
 //   - A receipt expires after ReceiptLife. So once KnownThrough is that far past a start, the node knows of every pack that it has
-//     signed for. So it does if no unpacked range had ended by then.
+//     signed for. So it does if the log had not come to SignedFrom by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
 //   - A stripe counts as held only once it has been read, and as lost only once it was found missing or wrong (states.go).
 //   - Every chunk from a peer or the shelf is checked against the pack's root before it is used or served (chunks.go).
-//
-// One member of each other zone builds the same pack again, so that no stripe crosses between zones (copy.go).
 //
 // A pack that is not in the catalog is still served, since a recovery may have lost its certificate after the shards went (read.go).
 package packing
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"time"
 
@@ -42,6 +42,8 @@ const (
 	usualPatience  = 2 * time.Minute
 	// restTicks lie between two tries of what has failed.
 	restTicks = ticksPerSecond
+	// A node has jobsAtOnce drafts of every stripe, verifies as many packs, and stores as many stripes.
+	jobsAtOnce = 3
 )
 
 // Host is the storage node around the core.
@@ -52,6 +54,8 @@ type Host interface {
 	Wake(wire.Slot)
 	// Awaited is the slot through which the node is waiting to know of every ordered pack.
 	Awaited() wire.Slot
+	// Lead is how many slots the node may have known of before a start, beyond the newest that it then learns of.
+	Lead() wire.Slot
 	// Signs reports whether the node has caught up, and can write.
 	Signs() bool
 	// EnteredTo is the last slot of the packs that the node's index has.
@@ -64,6 +68,8 @@ type Host interface {
 	AskOwn(ask *wire.AskShards, answer func(*wire.Shards))
 	// Spare is the bytes of the disk that drafts may take.
 	Spare() uint64
+	// NeedRoom says whether the next pack lacks room on the disk.
+	NeedRoom(bool)
 	// Tight is that of disklog.Room.
 	Tight() bool
 	// ClaimArchive finds out whether one more file may depend on the archive, which too many nodes may share.
@@ -78,6 +84,7 @@ type Core struct {
 	metrics         metrics
 	group, position uint8
 	rangeSlots      wire.Slot
+	packBytes       uint64
 	patience        int // in ticks
 	ticks           int
 
@@ -87,15 +94,16 @@ type Core struct {
 	watch   watch
 	scrub   scrub
 	drafts  drafts
+	scale   scale
 	turns   turns
 	blocks  []*blockAsk
 	chunks  chunks
 	queue   queue
 	reads   reads
 
-	// The node runs at most one job of each kind.
-	building           *build
-	vouching, shelving bool
+	builds    []*build
+	verifying map[*offer]bool
+	shelving  map[wire.Pack]bool // the stripes whose files are being stored, mended or moved
 }
 
 // Start takes the packs of the host's index, and the slot through which the node held their stripes.
@@ -104,6 +112,7 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 	c := &Core{
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
 		rangeSlots: pace.Range(), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
+		packBytes: cmp.Or(pace.PackBytes, usualPackBytes), verifying: map[*offer]bool{}, shelving: map[wire.Pack]bool{},
 		catalog: catalog{told: map[uint8][]wire.CatalogEntry{}}, chunks: newChunks(cfg), reads: newReads(),
 		queue: queue{byChunk: map[rowOf]*chunkRead{}}, scrub: scrub{askedAt: map[wire.Slot]int{}},
 	}
@@ -136,6 +145,8 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Packed:
 			c.hearPacked(from.Index, m)
+		case *wire.FoundSlice:
+			c.hearSlice(from, &m.ProvenSlice)
 		case *wire.History:
 			c.hearBlocks(from.Index, m.Slots)
 		}
@@ -167,7 +178,8 @@ func (c *Core) Tick() {
 	c.catalog.trim(c.host.EnteredTo())
 	c.askPacked()
 	c.reviewBlockAsks()
-	c.reviewRanges()
+	c.reviewLots()
+	c.countAbsences()
 	c.passTime()
 	c.dropDrafts()
 	c.watchShelf()
@@ -186,13 +198,13 @@ func (c *Core) Tick() {
 func (c *Core) EndTurn() {
 	t := &c.turns
 	c.askAwaited()
-	if len(t.ranges) > 0 {
+	if len(t.lots) > 0 {
 		c.reviewEpoch()
 		c.renewReceipts()
 	}
 	if t.due {
 		t.due = false
-		c.startBuild()
+		c.startBuilds()
 		c.startVouching()
 		c.startShelving()
 		c.startChecks()
@@ -208,6 +220,9 @@ func (c *Core) EndTurn() {
 
 // failed logs why a job has ended, which is tried again.
 func (c *Core) failed(job string, first wire.Slot, err error) {
+	if errors.Is(err, errNoRoom) && first <= c.catalog.packed()+1 { // a later lot can wait until it is the next
+		c.drafts.crampedUntil = c.ticks + c.patience/hurry + restTicks
+	}
 	c.metrics.failures.WithLabelValues(job).Inc()
 	if c.ticks >= c.metrics.quietUntil {
 		c.metrics.quietUntil = c.ticks + 60*ticksPerSecond

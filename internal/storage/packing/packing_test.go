@@ -227,7 +227,7 @@ func TestAMemberThatItsBuilderDoesNotServeGetsItsStripeFromTheOthers(t *testing.
 }
 
 func TestADraftThatItsDiskHasChangedIsNotServed(t *testing.T) {
-	r := newRig(t, 4)
+	r := newRigUnder(t, wire.RollingRules, 4, func(n *sim.Node) { n.Archiving.Packing.PackBytes = 1 }) // so no draft is in memory
 	spoiled := map[string]bool{}
 	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
@@ -262,7 +262,11 @@ func TestNoReceiptIsGivenForAStripeThatCannotBeReadBack(t *testing.T) {
 }
 
 func TestAHoardedCertificateExpiresBeforeAnEmptiedSignerIsReady(t *testing.T) {
-	r := newRig(t, 4)
+	t.Run("of a range", func(t *testing.T) { newRig(t, 4).hoard(0) })
+	t.Run("of a lot that ends long before its range", func(t *testing.T) { newRig(t, 4, short).hoard(3) })
+}
+
+func (r *rig) hoard(batches int) {
 	var hoarded *wire.PackCertificate
 	r.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
 		if cert, is := m.(*wire.PackCertificate); is {
@@ -271,6 +275,7 @@ func TestAHoardedCertificateExpiresBeforeAnEmptiedSignerIsReady(t *testing.T) {
 		}
 		return m
 	}
+	r.save(batches, 100_000)
 	r.await("a certificate is made", func() bool { return hoarded != nil })
 	n, old := r.nodes[0], hoarded
 	n.Wipe()
@@ -283,7 +288,7 @@ func TestAHoardedCertificateExpiresBeforeAnEmptiedSignerIsReady(t *testing.T) {
 	}
 	before := r.packed()
 	r.Run(3 * time.Second)
-	require.Equal(t, before, r.packed())
+	require.Equal(r.t, before, r.packed())
 }
 
 func TestStripesStayOnTheDisksOfNodesThatCrowdAnArchive(t *testing.T) {

@@ -178,10 +178,10 @@ func fetchExtent(p *wire.Pack, extent pack.Extent, gather gatherer, done func([]
 	}
 }
 
-// readDraft gets an extent from one member, and decodes it in a Work.
-func (c *Core) readDraft(o *offer, from uint8, extent pack.Extent, decode func(stored []byte) error, done func(error)) {
+// readDraft gets an extent from a draft, and decodes it in a Work.
+func (c *Core) readDraft(o *offer, extent pack.Extent, decode func(stored []byte) error, done func(error)) {
 	fetchExtent(&o.pack, extent, func(_ *wire.Pack, row int, stripes []uint8, done func([]pack.Checked)) {
-		c.rowsOfDraft(o, from, stripes).get(row, done)
+		c.rowsOfDraft(o, stripes).get(row, done)
 	}, func(chunks [][]byte) {
 		err := errNoChunk
 		c.cfg.LongWork(func() {

@@ -26,7 +26,7 @@ type reading struct {
 	header   bool         // it has yet to read that
 	prover   *pack.Prover // nil until it has read the tree
 	row, end int          // the rows that are left
-	pace     pace
+	brake    brake
 	// sync ends it by making the file durable. A store that was cut short may have left one that only seems so.
 	sync bool
 
@@ -38,8 +38,8 @@ type reading struct {
 func sampleOf(p *wire.Pack, row int) *reading { return &reading{pack: p, row: row, end: row + 1} }
 
 // wholeOf reads every byte.
-func wholeOf(p *wire.Pack, pace pace) *reading {
-	return &reading{pack: p, header: true, end: pack.Rows(p), pace: pace}
+func wholeOf(p *wire.Pack, brake brake) *reading {
+	return &reading{pack: p, header: true, end: pack.Rows(p), brake: brake}
 }
 
 // read goes on with a reading up to its first failure.
@@ -57,7 +57,7 @@ func (s shelf) read(r *reading) error {
 		case r.prover == nil:
 			r.prover, err = s.prover(p)
 		default:
-			r.pace.wait(readBackTime, 0, rows*pack.ChunkBytes)
+			r.brake.wait(0, rows*pack.ChunkBytes)
 			if _, err = s.chunks(p, r.prover, r.row, rows); err == nil {
 				r.row += rows
 			}

@@ -56,9 +56,15 @@ type batch struct {
 }
 
 func newRig(t *testing.T, size int, edits ...func(*sim.Node)) *rig {
+	return newRigUnder(t, wire.NewestRules, size, edits...)
+}
+
+// newRigUnder has nodes that know no later rules.
+func newRigUnder(t *testing.T, rules wire.Rules, size int, edits ...func(*sim.Node)) *rig {
 	t.Parallel()
 	network := sim.NewNetwork(sim.Shape{Sequencers: 4, Storage: size, Gateways: 1, Chains: 2, Executors: 1},
 		func(g *wire.Genesis) {
+			g.Version = uint8(rules)
 			g.Params.BatchLife, g.Params.ReportAge, g.Params.Heartbeat, g.Params.Patience = batchLife, 8, 2, 4
 			g.Params.Deadline = 16 // no chain reports, so slots come quickly for this long after each batch
 		}, sim.WithAdmin)
@@ -82,6 +88,7 @@ func newRig(t *testing.T, size int, edits ...func(*sim.Node)) *rig {
 		}
 	}
 	for _, n := range r.Nodes() {
+		n.Knows = rules
 		require.NoError(t, n.Start())
 	}
 	r.gateway = r.Node(network.Gateways().Nodes[0])

@@ -117,7 +117,7 @@ func (c *Core) readWhole(p *wire.Pack) {
 	s, h := &c.scrub, &c.held
 	s.due, s.audited = s.due.Without(p.Slots()), s.audited.Without(p.Slots())
 	s.taken, s.reading = s.taken.With(p.Slots()), s.reading+1
-	c.judge(wholeOf(p, c.paceOf(p)), func(sound bool) {
+	c.judge(wholeOf(p, c.brake(c.pace().ofStripe(p.Coding.Needed, readBackShare))), func(sound bool) {
 		if s.taken, s.reading = s.taken.Without(p.Slots()), s.reading-1; sound {
 			c.metrics.scrubbed.Inc()
 			h.readWhole = h.readWhole.With(p.Slots())

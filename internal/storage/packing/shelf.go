@@ -138,15 +138,19 @@ func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 }
 
 // put stores a finished draft of the node's stripe. A file on the disk is replaced there, since it would hide the archive's.
-func (s shelf) put(d *draft, toArchive bool, pace pace) error {
-	stripe, err := s.fs.Open(d.path)
-	if err != nil {
-		return err
+func (s shelf) put(d *draft, toArchive bool, brake brake) error {
+	stripe := stripeReader{draft: d}
+	if len(d.sums) > 0 {
+		file, err := s.fs.Open(d.path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		stripe.rest = file
 	}
-	defer stripe.Close()
 	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
 	name, size := nameOf(&d.pack), headerBytes+d.size+int64(len(whole.tail))
-	content := io.NewSectionReader(paced{whole, pace}, 0, size)
+	content := io.NewSectionReader(braked{whole, brake}, 0, size)
 	if toArchive && s.isArchived(name) {
 		return s.upload(name, content)
 	}
@@ -262,7 +266,7 @@ func (s shelf) chunks(p *wire.Pack, prover *pack.Prover, first, count int) (chun
 
 // readBack checks every byte of a file, and makes it durable.
 func (s shelf) readBack(p *wire.Pack) error {
-	r := wholeOf(p, pace{})
+	r := wholeOf(p, brake{})
 	r.sync = true
 	return s.read(r)
 }

@@ -6,37 +6,37 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// startShelving stores this node's stripe of the first offer that has its vouchers.
+// startShelving stores this node's stripes of the first offers that have their vouchers.
 func (c *Core) startShelving() {
-	if c.shelving || !c.signs() {
-		return
-	}
 	for o := range c.offers() {
-		if !c.isVouched(o) || o.shelved || c.ticks < o.restUntil || c.awaitsCopy(o) {
-			continue
-		} else if o.pack.Empty() {
+		switch {
+		case !c.signs() || (len(c.shelving) >= jobsAtOnce && !c.isFirst(o.pack.First)):
+			return
+		case !c.isVouched(o) || o.shelved || c.shelving[o.pack] || c.ticks < o.restUntil || c.awaitsCopy(o):
+		case o.pack.Empty():
 			o.shelved = true
-			continue
+		default:
+			c.store(o)
 		}
-		c.shelve(&o.pack, func(d *draft, done func(error)) {
-			from, found := c.source(o)
-			if o.draft != nil && o.tries == 0 {
-				from = c.position
-			}
-			if found && o.tries%3 != 2 {
-				c.copyStripe(&o.pack, d, c.rowsOfDraft(o, from, []uint8{c.position}), done)
-			} else { // the drafts may be lost or withheld, but enough members may have their stripes
-				c.recode(&o.pack, d, c.rowsOfHolders(&o.pack), done)
-			}
-		}, func(_ bool, err error) {
-			if o.shelved = err == nil; err != nil {
-				c.rest(o, "store", err)
-			} else {
-				c.noteLoose(o.pack)
-			}
-		})
-		return
 	}
+}
+
+func (c *Core) store(o *offer) {
+	began := c.cfg.Now()
+	needed := func() bool { return c.isOpen(o) || c.ticks-o.heldAt <= lingerTicks } // the log may have ordered it without this node
+	c.shelve(&o.pack, c.pace, func(d *draft, done func(error)) {
+		if len(c.sources(o)) > 0 && o.tries%3 != 2 {
+			c.copyStripe(o, d, needed, done)
+		} else { // the drafts may be lost or withheld, but enough members may have their stripes
+			c.recode(&o.pack, d, needed, done)
+		}
+	}, func(written bool, err error) {
+		if o.shelved = err == nil; err != nil {
+			c.failedOn(o, "store", err)
+		} else if c.noteLoose(o.pack); written {
+			c.took("store", began)
+		}
+	})
 }
 
 // readBackTries without an answer end a store, so that one file holds up no other for long.
@@ -44,10 +44,11 @@ const readBackTries = 8
 
 // shelve makes sure that the node's stripe of a pack can be read whole from where it is kept. If it cannot yet, fill gets it into a
 // draft, and done hears that it was written.
-func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(written bool, err error)) {
-	c.shelving = true
+func (c *Core) shelve(p *wire.Pack, pace func() pace, fill func(*draft, func(error)), done func(written bool, err error)) {
+	c.shelving[*p] = true
 	end := func(written bool, err error) {
-		c.shelving, c.turns.due = false, true
+		delete(c.shelving, *p)
+		c.turns.due = true
 		c.chunks.forget(p)
 		done(written, err)
 	}
@@ -61,16 +62,20 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 		inTheWay := disklog.AnswerOf(err) == disklog.Wrong || (disklog.AnswerOf(err) == disklog.Unavailable && c.held.of(p) == unreadable)
 		mayHide := inTheWay && !c.host.Tight()
 		c.host.ClaimArchive(func(allowed bool, err error) {
+			if err == nil && (!allowed || c.shelf.archive == nil) && pack.StripeBytes(p) > c.host.Spare() {
+				err = errNoRoom
+			}
 			if err != nil {
 				end(false, err)
 				return
 			}
-			d, pace := c.newDraft(c.position, 1), c.paceOf(p)
+			d := c.newDraft(c.position, 1, stripeQuarters)
 			fill(d, func(err error) {
+				brake := c.brake(pace().ofStripe(p.Coding.Needed, writeShare))
 				c.cfg.LongWork(func() {
 					if err == nil {
-						if err = c.shelf.put(d, allowed, pace); err != nil && allowed && mayHide {
-							err = c.shelf.put(d, false, pace)
+						if err = c.shelf.put(d, allowed, brake); err != nil && allowed && mayHide {
+							err = c.shelf.put(d, false, brake)
 						}
 					}
 				}, func() {
@@ -78,7 +83,7 @@ func (c *Core) shelve(p *wire.Pack, fill func(*draft, func(error)), done func(wr
 						end(false, err)
 						return
 					}
-					back := wholeOf(p, pace)
+					back := wholeOf(p, c.brake(pace().ofStripe(p.Coding.Needed, readBackShare)))
 					back.mostTries = readBackTries
 					c.read(back, func(err error) {
 						if err == nil {

@@ -3,6 +3,7 @@ package packing_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -23,7 +23,6 @@ func (r *rig) packedWithin(limit time.Duration) error {
 	return fmt.Errorf("after %v packs end at slot %d, a batch waits in slot %d, and the log is at %d", limit, r.packed(), last, r.head)
 }
 
-// Each word that the member signs begins the wait for an absent one anew. The wait for its receipt runs only while it counts as there.
 func TestPacksDoWithoutAMemberThatKeepsCrashing(t *testing.T) {
 	const long = 40 * time.Second
 	r := newRig(t, 12, func(n *sim.Node) { n.Archiving.Packing.Patience = long })
@@ -52,17 +51,23 @@ func TestPacksDoWithoutAMemberThatKeepsCrashing(t *testing.T) {
 	}
 	broken := r.packedWithin(3 * long)
 	require.Positive(t, returns)
-	knownbug.Shows(t, broken)
+	require.NoError(t, broken)
 }
 
-// A draft gets only what is free beyond twice the disk's reserve. Shards stay on the disk while few ranges wait, though the archive
-// could take them, and so they hold the room that their own pack needs.
 func TestPacksGoOnWhenWaitingShardsHaveTakenTheRoomOfTheirDraft(t *testing.T) {
-	const (
-		draftRoom = 512<<20 + 2*wire.MaxBatchBytes + 8<<20 // the least that a build asks for
-		diskBytes = draftRoom + 2<<20
-	)
-	r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots = 128 })
+	const reserved = 512 << 20 // which no draft takes
+	t.Run("the draft fits in memory", func(t *testing.T) {
+		r := newRig(t, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots = 128 })
+		r.packOnDisksOf(reserved + 2*wire.MaxBatchBytes + 10<<20)
+	})
+	t.Run("it does not, so the shards leave for the archives", func(t *testing.T) {
+		r := newRigUnder(t, wire.RollingRules, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Archiving.Packing.PackBytes = 128, 64<<10 })
+		r.packOnDisksOf(reserved + 18<<20)
+		require.True(t, slices.ContainsFunc(r.nodes, func(n *sim.Node) bool { return isArchived(n, r.batches[1]) }))
+	})
+}
+
+func (r *rig) packOnDisksOf(diskBytes uint64) {
 	var measure func()
 	measure = func() {
 		for _, n := range r.nodes {
@@ -81,7 +86,7 @@ func TestPacksGoOnWhenWaitingShardsHaveTakenTheRoomOfTheirDraft(t *testing.T) {
 	r.awaitPacked() // so the disks are large enough while no shards wait
 
 	r.save(16, 500_000)
-	knownbug.Shows(t, r.packedWithin(time.Minute))
+	require.NoError(r.t, r.packedWithin(time.Minute))
 }
 
 // limitUplinks has the chunks that each node sends wait their turn on a line of so many bytes a second.
@@ -100,8 +105,8 @@ func (r *rig) limitUplinks(perSecond int) {
 	}
 }
 
-// The builder's line can carry the three vouchers' copies and all stripes in under two thirds of a turn. But after a quarter of it the
-// other eight members copy the pack too, and after half of it every copy begins again.
+// The builder's line can carry the three vouchers' copies and all stripes in under two thirds of a turn, but not a copy for every member,
+// nor copies that begin again.
 func TestALargePackIsOrderedInItsTurnIfItsBuildersLineHasRoom(t *testing.T) {
 	const long, batches, batchBytes = 24 * time.Second, 24, 500_000
 	r := newRig(t, 12, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Archiving.Packing.Patience = 512, long })
@@ -113,5 +118,5 @@ func TestALargePackIsOrderedInItsTurnIfItsBuildersLineHasRoom(t *testing.T) {
 		r.Run(100 * time.Millisecond)
 	}
 	r.batches = r.batches[:batches]
-	knownbug.Shows(t, r.packedWithin(long))
+	require.NoError(t, r.packedWithin(long))
 }

@@ -8,88 +8,57 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// This file decides who tries what, and when. Members may disagree on all of it, which costs only time, or a stripe that no log orders.
+// This file decides when a member is done without, and when a turn ends. Members may disagree on all of it, which costs only time, or a
+// stripe that no log orders.
 
 const (
-	// openRanges are worked on at once, since one builder is too slow for the peak.
-	openRanges = 8
 	// A member is absent once it has not said for silentTicks that it signs.
 	silentTicks = 3 * ticksPerSecond
 	// After a member has withheld a receipt, packs do without one for grudge times the patience. A liar can thus have only so few
 	// packs stored twice.
 	grudge = 30
+	// The patience must suit the slowest network. Where there is reason to expect a quick step, it is hurry times shorter.
+	hurry = 8
 )
 
 type turns struct {
-	ranges []*open // ascending
-	epoch  uint32  // of the storage nodes whose signatures they have
-	peers  [wire.MaxMembers]peer
+	lots    []*lot // ascending
+	filling *lot   // that follows them, or nil
+	epoch   uint32 // of the storage nodes whose signatures they have
+	peers   [wire.MaxMembers]peer
 
-	lowerUntil  int // the tick before which no pack needs every member
-	certifiedAt int // the tick in which a certificate was last sent
+	lowerUntil  int       // the tick before which no pack needs every member
+	certifiedAt int       // the tick in which a certificate was last sent
+	certified   wire.Slot // the first of its pack
 	due, news   bool
 
-	stoodAt wire.Slot // the first of the ranges
+	stoodAt wire.Slot // the first of the lots
 	stood   int       // the ticks for which it has been
+}
+
+func (t *turns) all() []*lot {
+	if t.filling == nil {
+		return t.lots
+	}
+	return append(slices.Clip(t.lots), t.filling)
 }
 
 type peer struct {
 	heardAt, signedAt int // the ticks of its last message, and of its last word that it signs; zero if there was none
+	missed            int // the ticks of its absences, less those of its presence since
 	zone              string
 	forgedAt          int
 	lacks, holds      spans.Set[wire.Slot]
 }
 
-// open is a range of slots that no ordered pack has yet.
-type open struct {
-	first  wire.Slot
-	turn   uint32
-	waited int      // ticks of this turn
-	built  bool     // this node has begun its build of this turn
-	offers []*offer // by ascending turn
-}
-
-// rangeEnd is the last slot of the range that has a slot. Only a very large pack ends sooner.
-func (c *Core) rangeEnd(slot wire.Slot) wire.Slot {
-	return (slot + c.rangeSlots - 1) / c.rangeSlots * c.rangeSlots
-}
-
-func (c *Core) builderOf(first wire.Slot, turn uint32) uint8 {
-	return uint8((uint64((first-1)/c.rangeSlots) + uint64(turn)) % uint64(c.members().Size()))
-}
-
 // reviewEpoch forgets all offers once a member has changed, so that every signature in them is a present member's.
 func (c *Core) reviewEpoch() {
 	if t, epoch := &c.turns, c.cfg.Network.StorageEpoch(); epoch != t.epoch {
-		t.epoch, t.ranges = epoch, nil
-	}
-}
-
-// reviewRanges opens those after the ordered packs that the node has read to their ends.
-func (c *Core) reviewRanges() {
-	c.reviewEpoch()
-	t, before := &c.turns, c.turns.ranges
-	head, _ := c.host.Slots()
-	t.ranges, t.due = nil, true
-	if c.catalog.through == 0 || c.catalog.walk != nil && len(before) == 0 { // its packs may be far behind the log's
-		return
-	}
-	for first := c.catalog.packed() + 1; len(t.ranges) < openRanges && c.rangeEnd(first) <= head; first = c.rangeEnd(first) + 1 {
-		if at := slices.IndexFunc(before, func(r *open) bool { return r.first == first }); at >= 0 {
-			t.ranges = append(t.ranges, before[at])
-		} else {
-			t.ranges = append(t.ranges, &open{first: first})
+		for _, r := range t.lots {
+			r.stopReading()
 		}
+		t.epoch, t.lots = epoch, nil
 	}
-}
-
-// NextEnd is the last slot of the first range that no known pack has. Nobody signs for a pack of a range before that has ended.
-func (c *Core) NextEnd() wire.Slot { return c.rangeEnd(c.catalog.packed() + 1) }
-
-// Behind reports whether more ranges wait than are worked on at once.
-func (c *Core) Behind() bool {
-	head, _ := c.host.Slots()
-	return head > c.catalog.packed()+openRanges*c.rangeSlots && !c.Learning()
 }
 
 func (c *Core) isAbsent(member uint8) bool {
@@ -100,24 +69,34 @@ func (c *Core) isAbsent(member uint8) bool {
 	return at == 0 || c.ticks-at > silentTicks
 }
 
-// absent counts the members that do not sign, and returns for how many ticks the last of them has not.
-func (c *Core) absent() (count, ticks int) {
+func (c *Core) absent() (members []uint8) {
 	for member := range uint8(c.members().Size()) {
 		if c.isAbsent(member) {
-			count, ticks = count+1, c.ticks-c.turns.peers[member].signedAt
+			members = append(members, member)
 		}
 	}
-	return count, ticks
+	return members
+}
+
+// countAbsences runs at each tick. A member that shows itself for a moment does not begin the wait for it anew.
+func (c *Core) countAbsences() {
+	for member := range uint8(c.members().Size()) {
+		if p := &c.turns.peers[member]; c.isAbsent(member) {
+			p.missed = min(p.missed+1, c.patience+c.patience/4)
+		} else {
+			p.missed = max(p.missed-1, 0)
+		}
+	}
 }
 
 // coding is that of a pack which can be certified now. Packs wait for a short absence. They do without one member at most, since
 // lower rates save little over the shards.
 func (c *Core) coding() (_ wire.Coding, possible bool) {
 	signers := c.members().Size()
-	switch absent, ticks := c.absent(); {
-	case absent > 1, absent == 1 && ticks < c.patience:
+	switch absent := c.absent(); {
+	case len(absent) > 1, len(absent) == 1 && c.turns.peers[absent[0]].missed < c.patience:
 		return wire.Coding{}, false
-	case absent == 1:
+	case len(absent) == 1:
 		signers--
 	case c.ticks < c.turns.lowerUntil:
 		signers = c.fewestSigners()
@@ -128,75 +107,68 @@ func (c *Core) coding() (_ wire.Coding, possible bool) {
 
 func (c *Core) fewestSigners() int { return max(c.members().Size()-1, pack.Signers(c.members(), 1)) }
 
+func (c *Core) needsAll(o *offer) bool {
+	return pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size()
+}
+
 // passTime ends the turns that have had their time. Each is longer than the last, so that one is long enough for a slow network.
 func (c *Core) passTime() {
 	if _, possible := c.coding(); !possible {
 		return
 	}
-	for _, r := range c.turns.ranges {
-		if slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil }) {
+	absent, queued := c.absent(), false
+	for i, r := range c.turns.lots {
+		ticks := c.ticksFor(i, queued)
+		queued = queued || (r.movedAt != 0 && c.ticks-r.movedAt < c.patience/hurry)
+		if r.last == 0 || slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil }) {
 			continue
 		}
 		for _, o := range r.offers {
 			if c.isLost(o) { // so nobody has withheld a receipt
 				continue
-			} else if o.age++; o.age == c.patience && c.isVouched(o) && pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size() {
+			} else if o.age += ticks; ticks > 0 && o.age == c.patience && c.isVouched(o) && c.needsAll(o) {
 				c.turns.lowerUntil = c.ticks + grudge*c.patience
 			}
 		}
-		r.waited++
+		r.waited += ticks
 		switch o := r.offerOf(r.turn); {
-		case r.waited > c.patience*(1+int(r.turn)), o == nil && c.isAbsent(c.builderOf(r.first, r.turn)), o != nil && r.waited > silentTicks && c.isLost(o):
+		case r.waited > c.patience*(1+int(r.turn)),
+			o == nil && c.isAbsent(c.builderOf(r.first, r.turn)),
+			o != nil && r.waited > silentTicks && c.isLost(o),
+			o != nil && len(absent) > 0 && c.needsAll(o): // and packs have waited long enough for that member
 			r.begin(r.turn + 1)
 		}
 	}
 }
 
-// isLost reports whether nobody has a draft of an offer, as after its builder's restart, and too few have stripes to rebuild it.
-func (c *Core) isLost(o *offer) bool {
-	if _, found := c.source(o); found || o.pack.Empty() {
-		return false
+// ticksFor is what a tick counts for in a lot's turn. It counts for none while the lot may be queued behind an earlier one that is
+// moving, so a backlog makes nobody step in. It counts for more once many later lots have their vouchers, since the network is then not slow.
+func (c *Core) ticksFor(at int, queued bool) int {
+	isVouched := func(r *lot) bool { return slices.ContainsFunc(r.offers, c.isVouched) }
+	passedBy := 0
+	for _, later := range c.turns.lots[at+1:] {
+		if isVouched(later) {
+			passedBy++
+		}
 	}
-	signed := slices.DeleteFunc(slices.Clone(o.receipts), func(r wire.PackReceipt) bool { return r.Until == 0 })
-	return len(signed) < int(o.pack.Coding.Needed)
+	if passedBy >= openLots/2 && !isVouched(c.turns.lots[at]) {
+		return hurry
+	} else if queued {
+		return 0
+	}
+	return 1
 }
 
-func (r *open) begin(turn uint32) { r.turn, r.waited, r.built = turn, 0, false }
+// isLost reports whether nobody has a draft of an offer, as after its builder's restart, and too few have stripes to rebuild it.
+func (c *Core) isLost(o *offer) bool {
+	return len(c.sources(o)) == 0 && !o.pack.Empty() && o.signers() < int(o.pack.Coding.Needed)
+}
 
-func (r *open) offerOf(turn uint32) *offer {
+func (r *lot) begin(turn uint32) { r.turn, r.waited, r.built = turn, 0, false }
+
+func (r *lot) offerOf(turn uint32) *offer {
 	if at := slices.IndexFunc(r.offers, func(o *offer) bool { return o.turn == turn }); at >= 0 {
 		return r.offers[at]
 	}
 	return nil
 }
-
-// shouldVouch picks the builder and the next members who are there, those of its zone first. The others step in if those take long.
-func (c *Core) shouldVouch(o *offer) bool {
-	size, builder := c.members().Size(), c.builderOf(o.pack.First, o.turn)
-	rank := func(member uint8) int {
-		after := (int(member) + size - int(builder)) % size
-		if !c.shareZone(member, builder) {
-			return size + after
-		}
-		return after
-	}
-	before := 0
-	for member := range uint8(size) {
-		if !c.isAbsent(member) && rank(member) < rank(c.position) {
-			before++
-		}
-	}
-	return before <= c.members().Liars || o.age > c.patience/4
-}
-
-// shareZone goes by the members' word, so a liar can cost traffic between zones, and nothing else.
-func (c *Core) shareZone(a, b uint8) bool {
-	peers := &c.turns.peers
-	return a == b || (peers[a].zone != "" && peers[a].zone == peers[b].zone)
-}
-
-// nearby implements retrieval.Nearby.
-type nearby struct{ *Core }
-
-func (n nearby) AskOwn(ask *wire.AskShards, answer func(*wire.Shards)) { n.host.AskOwn(ask, answer) }
-func (n nearby) IsNear(member uint8) bool                              { return n.shareZone(member, n.position) }

@@ -155,7 +155,7 @@ func (s shelf) anyLocked(packs []wire.CatalogEntry, files map[string]node.Archiv
 // startMoving gives the archive a stripe that went to the disk while the node had none that would take it.
 func (c *Core) startMoving() {
 	w := &c.watch
-	if c.shelf.archive == nil || c.shelving || c.ticks < w.moveAfter {
+	if c.shelf.archive == nil || c.ticks < w.moveAfter {
 		return
 	}
 	w.moveAfter = c.ticks + dayTicks
@@ -178,15 +178,15 @@ func (c *Core) startMoving() {
 		c.host.ClaimArchive(func(allowed bool, err error) {
 			if !allowed || err != nil {
 				end(false, err)
-			} else if c.shelving { // which may be replacing that file
+			} else if c.shelving[*p] { // which may be replacing that file
 				w.moveAfter = 0
 			} else {
-				c.shelving = true
+				c.shelving[*p] = true
 				c.cfg.LongWork(func() { err = c.shelf.move(p) }, func() {
-					if c.shelving, c.turns.due = false, true; err != nil {
+					delete(c.shelving, *p)
+					if c.turns.due = true; err != nil {
 						w.unmoved = w.unmoved.With(p.Slots())
 					}
-					c.startShelving() // new packs come first
 					end(true, err)
 				})
 			}

@@ -75,6 +75,10 @@ func (r *run) drawPacks() {
 	r.packs = &packing{run: r, archives: r.Chance(0.6), lost: map[sig.Hash]map[uint8]wire.Slot{}, lacks: map[wire.NodeID]spans.Set[wire.Slot]{}}
 	r.packs.settings = node.Packing{RangeSlots: pick[wire.Slot](r, 8, 16, 32, 64), Patience: pick(r, time.Second, 2*time.Second)}
 	r.result.Setup += fmt.Sprintf(", packs of %d slots", r.packs.settings.RangeSlots)
+	if bytes := []uint64{0, 4 << 10, 16 << 10}[r.result.Seed%3]; bytes > 0 {
+		r.packs.settings.PackBytes = bytes
+		r.result.Setup += fmt.Sprintf(" or %d bytes", bytes)
+	}
 	if r.packs.archives {
 		r.result.Setup += " in archives"
 	}

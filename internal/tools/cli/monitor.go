@@ -74,6 +74,12 @@ var symptoms = []struct {
 		`No history is being packed by %s, so shards pile up. Their logs name the members that they wait for: see "PacksStalled" in the runbooks.`,
 	},
 	{
+		func(m nodeMetrics) bool {
+			return m["packs_lag_seconds"] >= wire.PacksBehindAfter.Seconds() && m["packs_waiting_seconds"] < wire.PacksStalledAfter.Seconds()
+		},
+		`The packs of %s are minutes behind the log, so shards pile up: see "PacksBehind" in the runbooks.`,
+	},
+	{
 		func(m nodeMetrics) bool { return m["executor_dissents_total"] > 0 },
 		"A peer has signed another state root than %s, whose log names it.",
 	},
