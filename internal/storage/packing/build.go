@@ -68,7 +68,8 @@ func (c *Core) startBuilds() {
 		}
 	}
 	coding, possible := c.coding()
-	for _, r := range c.turns.lots {
+	begun := len(c.begun())
+	for i, r := range c.turns.lots {
 		if !c.signs() || (len(c.builds)+len(c.drafts.served) >= jobsAtOnce && !c.isFirst(r.first)) {
 			return
 		}
@@ -78,7 +79,7 @@ func (c *Core) startBuilds() {
 				c.startBuild(&build{of: r, copies: o, end: o.pack.Last}, o.pack.Coding)
 			}
 		}
-		if !possible || r.built || r.last == 0 || c.ticks < r.restUntil || c.builderOf(r.first, r.turn) != c.position || r.offerOf(r.turn) != nil ||
+		if !possible || i >= begun || r.built || r.last == 0 || c.ticks < r.restUntil || c.builderOf(r.first, r.turn) != c.position || r.offerOf(r.turn) != nil ||
 			slices.ContainsFunc(c.builds, func(b *build) bool { return b.of == r && b.copies == nil }) {
 			continue
 		} else if r.built = true; c.cfg.LostSlots.Overlaps(spans.Of(r.first-1, r.last)) {

@@ -20,7 +20,7 @@ const (
 	// Each section counts for sectionBytes more, which is about what its record and its place in a block take.
 	sectionBytes = 64
 	// The node works on up to openLots, within openRanges.
-	openLots, openRanges = 16, 8
+	openLots, openRanges = 32, 8
 	// keptWeights cover a quarter of an hour at the peak. Earlier slots are read back from the sequencers.
 	keptWeights = 1 << 16
 )

@@ -112,7 +112,7 @@ func TestABacklogMakesNoPackDearerAndShowsAsLag(t *testing.T) {
 	r := newRig(t, 12, short, inZones)
 	r.Filter = dropping[*wire.PackOffers]
 	r.Run(4 * time.Second)
-	r.save(90, 100_000)
+	r.save(3*36, 100_000)
 	r.Run(time.Minute)
 	require.Greater(t, sum("packs_lag_seconds", r.nodes[0]), 60.0)
 	r.limitUplinks(packBytes / 2)
@@ -133,7 +133,7 @@ func TestLaterPacksShowThatABuilderIsIdle(t *testing.T) {
 		}
 		return m
 	}
-	r.save(33, 100_000)
+	r.save(3*18, 100_000)
 	require.Empty(t, r.packs)
 	require.True(t, r.RunUntil(20*time.Second, func() bool { return len(r.packs) > 0 }), "a turn would take two minutes")
 }

@@ -14,6 +14,9 @@ import (
 // keptOffers of each lot are remembered: those of the latest turns.
 const keptOffers = 3
 
+// Receipts are renewed only in the first renewedLots, since the log orders no later one soon.
+const renewedLots = openRanges
+
 // offer is a pack that may be ordered. A node takes one for each lot and turn, which bounds what liars can have it verify and store.
 type offer struct {
 	pack     wire.Pack
@@ -210,6 +213,8 @@ func (c *Core) renewReceipts() {
 		r, own := c.lotAt(o.pack.First), &o.receipts[c.position]
 		if from := c.signedFrom(r.first, cmp.Or(r.last, c.rangeEnd(r.first))); o.shelved && newest < from {
 			c.host.Wake(from)
+			continue
+		} else if own.Until != 0 && slices.Index(c.turns.lots, r) >= renewedLots {
 			continue
 		}
 		if o.shelved && own.Until < newest+life-life/4 && c.signs() {

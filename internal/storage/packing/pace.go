@@ -10,7 +10,9 @@ import (
 
 const (
 	// A step takes calmPerMiB for each MiB of its pack while no other lot waits, and no time once hastyLots do.
-	calmPerMiB, hastyLots = 25 * time.Millisecond, 12
+	calmPerMiB, hastyLots = 25 * time.Millisecond, 24
+	// calmBuilds lots are built and verified at once, and one more for each lotsPerBuild that wait.
+	calmBuilds, lotsPerBuild = 3, 4
 	// The step that stores a stripe has these shares, in percent. The disk needs most.
 	copyShare, writeShare, readBackShare = 30, 60, 10
 	// A Work pauses once for each writeBytes, since shorter pauses take longer than they should.
@@ -25,6 +27,20 @@ func (c *Core) pace() pace {
 		return 0
 	}
 	return pace(calmPerMiB) * pace(max(hastyLots-len(c.turns.lots), 0)) / hastyLots
+}
+
+// begun returns the first lots, on which the members work. The others would only take the processors and lines of those.
+func (c *Core) begun() []*lot {
+	lots := c.turns.lots
+	left := calmBuilds + len(lots)/lotsPerBuild
+	for i := 0; i < len(lots) && !c.Behind(); i++ {
+		if c.hasVouchers(lots[i]) {
+			continue
+		} else if left--; left < 0 {
+			return lots[:i]
+		}
+	}
+	return lots
 }
 
 // ofStripe is the pace of one share in storing a stripe, which stands for so many times its bytes.

@@ -116,11 +116,11 @@ func (c *Core) passTime() {
 	if _, possible := c.coding(); !possible {
 		return
 	}
-	absent, queued := c.absent(), false
+	absent, begun, queued := c.absent(), len(c.begun()), false
 	for i, r := range c.turns.lots {
-		ticks := c.ticksFor(i, queued)
+		ticks := c.ticksFor(i, queued || i >= begun)
 		queued = queued || (r.movedAt != 0 && c.ticks-r.movedAt < c.patience/hurry)
-		if r.last == 0 || slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil }) {
+		if r.last == 0 || slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil || (i >= renewedLots && c.isSigned(o)) }) {
 			continue
 		}
 		for _, o := range r.offers {
@@ -141,22 +141,27 @@ func (c *Core) passTime() {
 	}
 }
 
-// ticksFor is what a tick counts for in a lot's turn. It counts for none while the lot may be queued behind an earlier one that is
-// moving, so a backlog makes nobody step in. It counts for more once many later lots have their vouchers, since the network is then not slow.
+// ticksFor is what a tick counts for in a lot's turn. It counts for none while the lot is not begun, or may be queued behind
+// an earlier one that is moving, so a backlog makes nobody step in. It counts for more once many later lots have their vouchers, since the network is then not slow.
 func (c *Core) ticksFor(at int, queued bool) int {
-	isVouched := func(r *lot) bool { return slices.ContainsFunc(r.offers, c.isVouched) }
 	passedBy := 0
 	for _, later := range c.turns.lots[at+1:] {
-		if isVouched(later) {
+		if c.hasVouchers(later) {
 			passedBy++
 		}
 	}
-	if passedBy >= openLots/2 && !isVouched(c.turns.lots[at]) {
+	if passedBy >= openLots/2 && !c.hasVouchers(c.turns.lots[at]) {
 		return hurry
 	} else if queued {
 		return 0
 	}
 	return 1
+}
+
+func (c *Core) hasVouchers(r *lot) bool { return slices.ContainsFunc(r.offers, c.isVouched) }
+
+func (c *Core) isSigned(o *offer) bool {
+	return o.signers() >= pack.Signers(c.members(), o.pack.Coding.Needed)
 }
 
 // isLost reports whether nobody has a draft of an offer, as after its builder's restart, and too few have stripes to rebuild it.
