@@ -3,7 +3,6 @@ package disklog
 import (
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,8 +19,12 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 	})
 }
 
-// Uncache frees the memory that holds a synced file which will seldom be read, so that the system uses the same pages for the next.
-func Uncache(file vfs.File) { uncache(file, math.MaxInt64) }
+// Handle is an open file.
+type Handle interface{ Fd() uintptr }
+
+// Uncache frees the memory that holds the first bytes of a synced file, which will seldom be read again, so that the system uses the same
+// pages for the next.
+func Uncache(file Handle, bytes int64) { uncache(file, bytes) }
 
 // ReadFile returns what WriteFile wrote. IsDamage tells whether an error says that it is lost or was never
 // written. For a missing file it also wraps fs.ErrNotExist.

@@ -20,7 +20,7 @@ func freeFiles(fs vfs.FS, dir string) uint64 {
 }
 
 // uncache frees the memory that holds a file's first bytes, which are synced. It reports whether it could.
-func uncache(file vfs.File, bytes int64) bool {
+func uncache(file Handle, bytes int64) bool {
 	return !inMemory(file) && bytes > 0 && unix.Fadvise(int(file.Fd()), 0, bytes, unix.FADV_DONTNEED) == nil
 }
 

@@ -13,7 +13,7 @@ import (
 const errBadStructure = syscall.EIO
 
 func freeFiles(vfs.FS, string) uint64       { return math.MaxUint64 }
-func uncache(vfs.File, int64) bool          { return false }
+func uncache(Handle, int64) bool            { return false }
 func disableReadAhead(vfs.File)             {}
 func suitsDirect(vfs.File) bool             { return false }
 func setDirect(vfs.File, bool) error        { return errors.ErrUnsupported }

@@ -39,7 +39,7 @@ func newTail(file vfs.File) *tail {
 	return &tail{File: file, canDirect: inMemory(file) || suitsDirect(file)}
 }
 
-func inMemory(file vfs.File) bool { return file.Fd() == vfs.InvalidFd }
+func inMemory(file Handle) bool { return file.Fd() == vfs.InvalidFd }
 
 func (t *tail) blockBytes() int64 {
 	if inMemory(t) {

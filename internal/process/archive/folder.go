@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"harborline.example/harborline/internal/base/durable"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 )
 
@@ -133,6 +134,9 @@ func (f folder) get(ctx context.Context, name string, offset int64, length int) 
 		return nil, err
 	}
 	defer file.Close()
+	if length > stepBytes { // so it is one step of a pass over the file
+		defer disklog.Uncache(file, offset+int64(length))
+	}
 	data := make([]byte, length)
 	for done := 0; done < length; noteProgress(ctx) {
 		n, err := file.ReadAt(data[done:min(done+stepBytes, length)], offset+int64(done))

@@ -30,7 +30,7 @@ const (
 	// ShelfDir has the stripes, in a node's data and in its archive.
 	ShelfDir    = "packs"
 	headerBytes = 128
-	// A folder has the packs that begin in folderSlots, which are about as many as one answer of a bucket lists.
+	// A folder has the packs that begin in folderSlots, which one answer of a bucket lists unless the log is busy.
 	folderSlots = 1 << 20
 	// archivedMark is a file on the disk, which is there before any stripe goes to the archive.
 	archivedMark = "stripes-are-archived"
@@ -129,6 +129,9 @@ func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if length > pack.ChunkBytes { // so it is one step of a pass over the file
+		defer disklog.Uncache(file, offset+int64(length))
+	}
 	data := make([]byte, length)
 	count, err := file.ReadAt(data, offset)
 	if errors.Is(err, io.EOF) {

@@ -20,6 +20,8 @@ const (
 	probeTicks, silenceTicks = 5 * ticksPerSecond, 20 * ticksPerSecond
 	// sampleBytes is about what a sample reads, together with a list.
 	sampleBytes = 256 << 10
+	// listedPacks are more than a folder has at twice the peak, so that one list serves for all.
+	listedPacks = 1 << 14
 	dayTicks    = 24 * 60 * 60 * ticksPerSecond
 )
 
@@ -111,7 +113,7 @@ func (c *Core) listFolder(from wire.Slot) {
 		return
 	}
 	w.listing = true
-	c.entries(from-1, wire.MaxCatalogEntries, func(packs []wire.CatalogEntry) {
+	c.entries(from-1, listedPacks, func(packs []wire.CatalogEntry) {
 		var files map[string]node.ArchivedFile
 		var locked *wire.Pack
 		pick := c.cfg.Rand().Int()
