@@ -351,8 +351,13 @@ func (c *Control) Health(id wire.ChainID) view.Chain {
 }
 
 // Overloaded reports whether more comes than the gateway can save. A flood fills its window before any of it is late.
+// So may a bare quorum's pauses, for which the window widens.
 func (c *Control) Overloaded(now time.Time) bool {
-	return c.window.refusing(now) || c.window.held >= gatewayWindow.first
+	full := gatewayWindow.first
+	if c.view.BareQuorum {
+		full = max(full, c.window.limit)
+	}
+	return c.window.refusing(now) || c.window.held >= full
 }
 
 // Queued reports whether work queues at a chain.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// stutter is run for a log that stands for so long before each few slots.
-func (m *model) stutter(d, stands time.Duration, s *source) {
+// stutter is run for a log that stands for so long before each few slots. It reports whether the gateway ever counted as overloaded.
+func (m *model) stutter(d, stands time.Duration, s *source) (overloaded bool) {
 	m.run(0, s)
 	for end := m.now.Add(d); m.now.Before(end); {
 		for range stands / slot {
@@ -19,9 +19,11 @@ func (m *model) stutter(d, stands time.Duration, s *source) {
 			m.gateways[0].EndTurn(m.now)
 		}
 		for range 3 {
+			overloaded = overloaded || m.gateways[0].Overloaded(m.now)
 			m.step(slot, s)
 		}
 	}
+	return overloaded
 }
 
 func TestAMachineThatABareQuorumWaitsForGetsNothingRefused(t *testing.T) {
@@ -33,6 +35,7 @@ func TestAMachineThatABareQuorumWaitsForGetsNothingRefused(t *testing.T) {
 		m.stutter(10*time.Second, stands, s)
 		require.Empty(t, s.refused, stands)
 		require.Less(t, s.longestInAll, 4*stands)
+		require.False(t, m.stutter(3*time.Second, stands, s), "reads would be refused")
 	}
 }
 
