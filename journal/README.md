@@ -24,6 +24,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Changing members through the log](members.md)
 - [Three zones that bear the loss of one](three-zones.md)
 - [Each zone feeds its own executors](zone-feeds.md)
+- [A zone's power cut](a-zones-power-cut.md)
 - [Folders that show the design](folders.md)
 - [Clocks that jump](clock-jumps.md)
 - [A gap of over an hour between slots](long-gaps.md)

@@ -11,6 +11,6 @@ With a longer backlog, those slices show only a past in which the peers did serv
 
 **The option that lost.** Ending the pace at a peer's or a gateway's call for the standby. Those calls also come when the machines are merely busy, so a return that slowed its neighbours would then speed up. A liar could send them too.
 
-**Cost.** None. The flag comes 80 slots after the chain's last report, and the question up to a second later.
+**Cost.** None. On processes, the chain then served again after 3 s. The flag comes 80 slots after the chain's last report, and the question up to a second later.
 
 **Test.** `TestAnExecutorThatItsChainNeedsHurriesThroughALongBacklog`. Its scripted log now flags chains, as the real one does. Without the fix the chain is down for 7.1 s, where 3 are allowed.
