@@ -1,23 +1,54 @@
 package cputime
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"strings"
-	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// groupStat is the file with the figures of the process's control group, under version 2 of those.
-var groupStat = sync.OnceValue(func() string {
-	return "/sys/fs/cgroup" + valueOf(textOf("/proc/self/cgroup"), "0::") + "/cpu.stat"
-})
+// figures is a file that the kernel writes anew for each read from its start.
+//
+// It stays open, and is read by a raw call, for the reason given in package socket: every executor reads these several times a
+// second, just before a report.
+type figures struct {
+	path   func() string
+	absent bool
+	fd     int
+	buffer []byte // nil until the file is open
+}
 
-// textOf is empty for a file that cannot be read.
-func textOf(path string) string {
-	data, _ := os.ReadFile(path)
-	return string(data)
+// The files are guarded by the machine's lock. The second is that of the process's control group, under version 2 of those.
+var (
+	machineStat = figures{path: func() string { return "/proc/stat" }}
+	groupStat   = figures{path: func() string {
+		groups, _ := os.ReadFile("/proc/self/cgroup")
+		return "/sys/fs/cgroup" + valueOf(string(groups), "0::") + "/cpu.stat"
+	}}
+)
+
+// text is empty if the file cannot be read.
+func (f *figures) text() string {
+	if f.buffer == nil && !f.absent {
+		var err error
+		if f.fd, err = unix.Open(f.path(), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			f.buffer = make([]byte, 1<<10)
+		}
+		f.absent = errors.Is(err, unix.ENOENT)
+	}
+	for f.buffer != nil {
+		n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.fd), uintptr(unsafe.Pointer(&f.buffer[0])), uintptr(len(f.buffer)), 0, 0, 0)
+		if errno != 0 {
+			break
+		} else if int(n) < len(f.buffer) {
+			return string(f.buffer[:n])
+		}
+		f.buffer = make([]byte, 2*len(f.buffer))
+	}
+	return ""
 }
 
 func valueOf(text, key string) string {
@@ -32,7 +63,7 @@ func valueOf(text, key string) string {
 func readUsage() usage {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed) // without any, nothing is counted
-	return parseUsage(textOf("/proc/stat"), textOf(groupStat()), &allowed)
+	return parseUsage(machineStat.text(), groupStat.text(), &allowed)
 }
 
 // parseUsage reads lines such as "cpu7 user nice system idle iowait irq softirq steal guest", as in proc_stat(5).

@@ -1,6 +1,9 @@
 package cputime
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +36,14 @@ func BenchmarkReadUsage(b *testing.B) {
 	for b.Loop() {
 		readUsage()
 	}
+}
+
+func TestAFileThatStaysOpenGivesItsPresentTextWhateverItsLength(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "figures")
+	f := figures{path: func() string { return path }}
+	for _, text := range []string{"short", strings.Repeat("x", 1<<10), strings.Repeat("long", 5000), ""} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		require.Equal(t, text, f.text())
+	}
+	require.Empty(t, (&figures{path: func() string { return path + "-absent" }}).text())
 }
