@@ -2,15 +2,17 @@ package merkle
 
 import (
 	"math/bits"
-	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
 )
 
 // Siblings proves several leaves at once, whose indexes must ascend. It lists, level by level, the nodes that
 // their ways up meet and that do not follow from the leaves themselves. So a run of leaves costs at most two proofs.
-func (t Tree) Siblings(indexes []uint32) (siblings []sig.Hash) {
-	known := slices.Clone(indexes)
+func (t Tree) Siblings(indexes []uint32) []sig.Hash { return t.AppendSiblings(nil, indexes) }
+
+// AppendSiblings adds Siblings to a list.
+func (t Tree) AppendSiblings(siblings []sig.Hash, indexes []uint32) []sig.Hash {
+	known := append(make([]uint32, 0, 64), indexes...)
 	for _, level := range t {
 		parents := known[:0]
 		for i := 0; i < len(known); i++ {

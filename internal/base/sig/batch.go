@@ -57,6 +57,9 @@ func (b *Batch) Join(other *Batch) { b.claims = append(b.claims, other.claims...
 // Grow makes room for so many more signatures.
 func (b *Batch) Grow(n int) { b.claims = slices.Grow(b.claims, n) }
 
+// Reset empties the batch, and keeps its memory.
+func (b *Batch) Reset() { b.claims = b.claims[:0] }
+
 // Len is the number of signatures queued.
 func (b *Batch) Len() int { return len(b.claims) }
 

@@ -59,6 +59,7 @@ type AnswerJournal struct {
 
 	noted  wire.Slot // by this process
 	noting bool
+	sealed []byte // the last note, for its memory
 	stall  disklog.Stall
 }
 
@@ -136,8 +137,10 @@ func (j *AnswerJournal) requirePlainName() error {
 	return nil
 }
 
-func (a *answered) encode() []byte {
-	b := append(make([]byte, 0, noteBytes+checksumBytes), noteVersion)
+func (a *answered) encode() []byte { return a.appendTo(make([]byte, 0, noteBytes+checksumBytes)) }
+
+func (a *answered) appendTo(b []byte) []byte {
+	b = append(b, noteVersion)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(a.Slot)), a.Digest[:]...)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(a.Mark.Slot)), a.Mark.Block[:]...)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(a.Mark.Time)), uint64(a.Mark.LastSlice))
@@ -239,7 +242,8 @@ func (j *AnswerJournal) noteAlone(note answered, d *wire.Decision, done func(err
 		done(err)
 	}
 	if j.name == journalName {
-		j.notes.commitSealed(j.cfg, place*NoteBlock, seal(note.encode(), d), func() error { return j.write(note, d) }, written)
+		j.sealed = seal(note.appendTo(j.sealed[:0]), d)
+		j.notes.commitSealed(j.cfg, place*NoteBlock, j.sealed, func() error { return j.write(note, d) }, written)
 		return
 	}
 	var err error // the file has yet to get its plain name back

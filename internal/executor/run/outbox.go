@@ -6,12 +6,17 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
+// Up to keptResults messages are used again, if each has at most keptBytes. Fresh memory is in no cache.
+const keptResults, keptBytes = 16, 64 << 10
+
 // Outbox holds a turn's answers to gateways, so that all their statements share one signature.
 type Outbox struct {
 	cfg      node.Config
 	digests  []sig.Hash
 	blanks   []blank
 	messages []addressed
+	results  []*wire.Results
+	lent     int // of those, since the last were sent
 }
 
 // blank is a place for the signature of one of the digests.
@@ -43,6 +48,17 @@ func (o *Outbox) Send(m wire.Message, to ...wire.NodeID) {
 	}
 }
 
+// lend returns a message with an old attestation and excerpt, which is the caller's until the turn's messages leave.
+func (o *Outbox) lend() *wire.Results {
+	if o.lent == keptResults {
+		return new(wire.Results)
+	} else if o.lent == len(o.results) {
+		o.results = append(o.results, new(wire.Results))
+	}
+	o.lent++
+	return o.results[o.lent-1]
+}
+
 // Flush signs and sends.
 func (o *Outbox) Flush() {
 	switch {
@@ -62,6 +78,12 @@ func (o *Outbox) send(signatures []wire.TreeSignature) {
 	for _, m := range o.messages {
 		o.cfg.Send(m.message, m.to)
 	}
+	for _, m := range o.results[:o.lent] {
+		if m.Bytes() > keptBytes {
+			*m = wire.Results{}
+		}
+	}
+	o.lent = 0
 	clear(o.blanks)
 	clear(o.messages)
 	o.digests = o.digests[:0]

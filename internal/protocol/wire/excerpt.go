@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/merkle"
 	"harborline.example/harborline/internal/base/sig"
@@ -19,11 +21,19 @@ type Excerpt struct {
 
 // Excerpt picks outcomes by ascending indexes. The tree must be the list's.
 func (list Outcomes) Excerpt(tree merkle.Tree, indexes []uint32) Excerpt {
+	e := Excerpt{Indexes: indexes}
+	e.Pick(list, tree)
+	return e
+}
+
+// Pick makes the excerpt that of its Indexes, in the memory that it has.
+func (e *Excerpt) Pick(list Outcomes, tree merkle.Tree) {
 	const usualBytes = 192
 	picked := codec.Func(func(c *codec.Coder) {
-		codec.Each(c, &indexes, MaxPageOutcomes, func(c *codec.Coder, i *uint32) { list[*i].Code(c) })
+		codec.Each(c, &e.Indexes, MaxPageOutcomes, func(c *codec.Coder, i *uint32) { list[*i].Code(c) })
 	})
-	return Excerpt{indexes, codec.Append(make([]byte, 0, usualBytes*len(indexes)), picked), tree.Siblings(indexes)}
+	e.Outcomes = codec.Append(slices.Grow(e.Outcomes[:0], usualBytes*len(e.Indexes)), picked)
+	e.Siblings = tree.AppendSiblings(e.Siblings[:0], e.Indexes)
 }
 
 // Open gives each outcome a proof of its own. It returns nil unless the attestation covers them all.

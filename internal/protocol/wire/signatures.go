@@ -59,6 +59,12 @@ type checkedSignature struct {
 // Grow makes room for so many more signatures.
 func (s *Signatures) Grow(n int) { s.ed25519.Grow(n) }
 
+// Reset forgets all signatures, and keeps the memory of the Batch.
+func (s *Signatures) Reset() {
+	s.ed25519.Reset()
+	*s = Signatures{ed25519: s.ed25519}
+}
+
 // Add takes one of a header's legs.
 func (s *Signatures) Add(h *Header, id ID, l *Leg) {
 	if sig.KindOf(&l.Signer) == sig.Ed25519 {
