@@ -42,6 +42,7 @@ type pushes struct {
 	byName map[pushName]*push
 	byAge  []*push // some have left
 	early  []*push // to be checked ahead; some have left
+	small  []*push // the others, until the next look; likewise
 	bytes  map[wire.NodeID]int
 	last   time.Time
 	// allEarly is for a seat of a shared executor, whose small checks are batched with those of other chains.
@@ -77,6 +78,8 @@ func (c *pushes) add(from wire.NodeID, name pushName, m *wire.Push, now time.Tim
 	c.byAge = append(c.byAge, p)
 	if m.Large() || c.allEarly {
 		c.early = append(c.early, p)
+	} else {
+		c.small, b.unawaited = append(c.small, p), true
 	}
 	c.bytes[from] += len(m.Section) + pushOverhead
 	c.held.Add(float64(len(m.Section)))
@@ -133,16 +136,21 @@ func (c *pushes) nextGroup(entries int) []*push {
 
 // expire drops the pushes that a slot has left far behind.
 func (c *pushes) expire(happened time.Time) {
-	for len(c.byAge) > 0 && (c.byAge[0].body == nil || happened.Sub(c.byAge[0].arrived) > wire.PushLife) {
-		oldest := c.byAge[0]
-		if oldest.body == nil {
-			c.byAge = c.byAge[1:]
-			continue
-		}
-		c.remove(oldest.name)
+	for c.byAge = withoutLeft(c.byAge); len(c.byAge) > 0 && happened.Sub(c.byAge[0].arrived) > wire.PushLife; c.byAge = withoutLeft(c.byAge) {
+		c.remove(c.byAge[0].name)
 		c.dropped.Inc()
 	}
-	for len(c.early) > 0 && c.early[0].body == nil {
-		c.early = c.early[1:]
+	c.early, c.small = withoutLeft(c.early), withoutLeft(c.small)
+}
+
+// withoutLeft drops the pushes at the front of a list that have left the cache.
+func withoutLeft(list []*push) []*push {
+	left := 0
+	for left < len(list) && list[left].body == nil {
+		left++
 	}
+	if left == len(list) { // as is usual, so the memory serves again
+		return list[:0]
+	}
+	return list[left:]
 }
