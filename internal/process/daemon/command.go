@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,10 @@ import (
 	"harborline.example/harborline/internal/process/layout"
 	"harborline.example/harborline/internal/protocol/wire"
 )
+
+// heapSampleBytes is how much a node allocates for each sample of /debug/pprof/heap. A sample walks a stack, which takes 20 µs with
+// cold caches, so Go's 512 KiB cost over half a percent of all processor time.
+const heapSampleBytes = 8 << 20
 
 // Command is the "node" command, which package localnet expects of every program that uses it.
 func Command(roles Roles) *cobra.Command {
@@ -47,6 +52,7 @@ func Command(roles Roles) *cobra.Command {
 			defer func() { signals.release() }()
 			signal.Ignore(syscall.SIGPIPE) // or Go would end the node at its next line of log once their reader has gone
 			host.PreferHugePages()
+			runtime.MemProfileRate = heapSampleBytes
 			if supervised {
 				go ExitWithSupervisor()
 			}
