@@ -45,6 +45,7 @@ type conn struct {
 
 	unread  []byte // from the socket, and not yet taken by TLS
 	arrival arrival
+	inTLS   int // no less than the content that TLS has yet to give out
 	frames  frameReader
 	backlog []byte // records for which the socket has had no room
 	sent    uint64
@@ -59,7 +60,7 @@ type scratch struct {
 // Read gives TLS what has come. Running dry looks like a passed deadline, after which crypto/tls can read on.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.read(p)
-	c.arrival.take(p[:n])
+	c.inTLS += c.arrival.take(p[:n])
 	return n, err
 }
 
@@ -76,6 +77,20 @@ func (c *conn) read(p []byte) (int, error) {
 	n := copy(p, c.unread)
 	c.unread = c.unread[n:]
 	return n, nil
+}
+
+// content is what a connection's records hold. It knows when TLS has nothing, and so spares a third of the calls of that.
+type content conn
+
+func (c *content) Read(p []byte) (int, error) {
+	if c.inTLS == 0 && len(c.unread) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	n, err := c.tls.Read(p)
+	if c.inTLS -= n; n == 0 { // it has run dry, so the rest was padding or TLS's own
+		c.inTLS = 0
+	}
+	return n, err
 }
 
 // Write takes TLS's records.

@@ -63,7 +63,7 @@ func newTestPath(t *testing.T, roundTrip time.Duration, edits ...func(*wire.Gene
 		go e.accept()
 		t.Cleanup(func() {
 			require.NoError(t, e.Close())
-			require.Empty(t, e.reader.conns)
+			require.Empty(t, slices.DeleteFunc(e.reader.conns, func(c *conn) bool { return c == nil }))
 		})
 		return e
 	}

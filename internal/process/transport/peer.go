@@ -30,6 +30,27 @@ func (t *Transport) peerOf(seat wire.NodeID) peerID {
 	return peerID{role: seat.Role, index: seat.Index}
 }
 
+// routes remembers the link of each seat and class, for one registry. Finding it anew goes through the registry and a large key.
+type routes struct {
+	changes uint32
+	links   map[uint64]*link
+}
+
+// route is link for a message.
+func (t *Transport) route(seat wire.NodeID, class Class) *link {
+	r := &t.routes
+	if changes := t.Network.Changes(); r.links == nil || changes != r.changes {
+		*r = routes{changes, map[uint64]*link{}}
+	}
+	key := uint64(seat.Chain)<<24 | uint64(seat.Role)<<16 | uint64(seat.Index)<<8 | uint64(class)
+	l := r.links[key]
+	if l == nil {
+		l = t.link(seat, class)
+		r.links[key] = l
+	}
+	return l
+}
+
 // seatIn returns one of a peer's seats.
 func (p peerID) seatIn(n *wire.Network) (_ wire.NodeID, held bool) {
 	if p.role == wire.RoleExecutor {
@@ -131,7 +152,7 @@ func (t *Transport) send(class Class, own wire.ChainID, m wire.Message, encoded 
 		if t.isSelf(seat) {
 			continue
 		}
-		l := t.link(seat, class)
+		l := t.route(seat, class)
 		if l.inVain() {
 			continue
 		}

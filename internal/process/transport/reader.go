@@ -36,7 +36,7 @@ type event struct {
 // many peers costs a few wakeups, a lone message is not delayed, and a node that wakes anyway pays nothing.
 type reader struct {
 	poller *poller
-	conns  map[int]*conn // by descriptor
+	conns  byDescriptor
 	buffer []byte
 	events []event
 	unread []event // of connections that filled the buffer
@@ -49,10 +49,18 @@ type reader struct {
 	lookBy    time.Time // zero while lazy connections can wake the loop
 }
 
+// byDescriptor is no map, since a node wakes with cold caches, and a map's look-up misses them three times in a row.
+type byDescriptor []*conn
+
+func (all *byDescriptor) put(fd int, c *conn) {
+	*all = append(*all, make([]*conn, max(fd+1-len(*all), 0))...)
+	(*all)[fd] = c
+}
+
 func newReader(role wire.Role) (reader, error) {
 	p, err := newPoller()
 	return reader{
-		poller: p, conns: map[int]*conn{}, buffer: make([]byte, readBytes), lazyDelay: node.LazyDelay(role),
+		poller: p, buffer: make([]byte, readBytes), lazyDelay: node.LazyDelay(role),
 	}, err
 }
 
@@ -76,13 +84,13 @@ func (r *reader) add(l *link, c *conn) error {
 	if !c.extra {
 		c.frames.limit = uint(l.maxMessageBytes())
 	}
-	r.conns[c.fd] = c
+	r.conns.put(c.fd, c)
 	return nil
 }
 
 func (r *reader) remove(c *conn) {
 	r.poller.remove(c.fd)
-	delete(r.conns, c.fd)
+	r.conns.put(c.fd, nil)
 	c.closed = true
 	if !c.lent() {
 		c.close()
@@ -218,7 +226,7 @@ func (t *Transport) deliver(c *conn) error {
 		if len(l.due) > 0 {
 			frame, l.due[0], l.due = l.due[0], nil, l.due[1:]
 			err = t.receive(c, frame)
-		} else if frame, err = c.frames.next(c.tls); errors.Is(err, os.ErrDeadlineExceeded) {
+		} else if frame, err = c.frames.next((*content)(c)); errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil
 		} else if err == nil && len(frame) > 0 && frame[0] == stripe.Kind {
 			l.due, err = l.pieces.Take(frame, time.Now())

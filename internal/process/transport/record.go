@@ -18,22 +18,27 @@ type arrival struct {
 	due    time.Time // zero until the socket has run dry within it
 }
 
-// take is given all that TLS reads.
-func (a *arrival) take(data []byte) {
+// recordOverhead is the least that an encrypted record has beside its content: the content's type, and the tag (RFC 8446, 5.2).
+const recordOverhead = 1 + 16
+
+// take is given all that TLS reads. It returns the most content that the records which end in it can have, and at least 1 for each.
+func (a *arrival) take(data []byte) (content int) {
 	for len(data) > 0 {
 		if a.got < len(a.header) {
 			n := copy(a.header[a.got:], data)
 			if a.got, data = a.got+n, data[n:]; a.got < len(a.header) {
-				return
+				break
 			}
 		}
-		lacking := len(a.header) + int(binary.BigEndian.Uint16(a.header[3:])) - a.got
+		length := int(binary.BigEndian.Uint16(a.header[3:]))
+		lacking := len(a.header) + length - a.got
 		if lacking > len(data) {
 			a.got += len(data)
-			return
+			break
 		}
-		*a, data = arrival{}, data[lacking:]
+		*a, data, content = arrival{}, data[lacking:], content+max(length-recordOverhead, 1)
 	}
+	return content
 }
 
 // awaitRecord follows a read of a connection.
@@ -54,6 +59,9 @@ func (t *Transport) dropStalled(now time.Time) {
 	}
 	var next time.Time
 	for _, c := range r.conns {
+		if c == nil {
+			continue
+		}
 		a := &c.arrival
 		if timing.Due(a.due, now) && !c.lent() && !c.postponed {
 			t.read(c)

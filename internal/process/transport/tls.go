@@ -35,7 +35,7 @@ type listing struct {
 
 // stands reports whether the peer still has a seat, at that address. It looks again only when the registry has changed.
 func (l *listing) stands() bool {
-	if changes := l.network.Registry().Changes; changes != l.changes {
+	if changes := l.network.Changes(); changes != l.changes {
 		n := l.network.Clone()
 		if seat, held := n.Seat(l.member.Key); !held || seat.Role != l.role || n.Member(seat) != l.member {
 			return false

@@ -88,6 +88,7 @@ type Transport struct {
 	cancel   context.CancelFunc
 
 	links     map[linkID]*link
+	routes    routes
 	accounts  map[peerID]*account
 	serving   *account // of the peer whose message is being handled
 	inspect   func(fd int) socketState

@@ -252,6 +252,9 @@ func (n *Network) Registry() RegistryRef {
 	return RegistryRef{r.ref.Changes, r.ref.Digest, r.outline()}
 }
 
+// Changes counts the amendments that n has. It is cheaper than Registry.
+func (n *Network) Changes() uint32 { return n.roster.Load().ref.Changes }
+
 // Amendments lists those that n has, oldest first. The caller must not change them.
 func (n *Network) Amendments() []Amendment { return slices.Clip(n.roster.Load().amendments) }
 
