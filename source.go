@@ -89,7 +89,7 @@ import "embed"
 //go:embed internal/process/cohost/*[^t].go internal/process/cohost/*[^s]t.go internal/process/cohost/*[^e]st.go
 //go:embed internal/process/daemon/*[^t].go
 //go:embed internal/process/explorer/static internal/process/explorer/*[^t].go internal/process/explorer/*[^s]t.go
-//go:embed internal/process/host/*[^t].go internal/process/host/*[^e]st.go
+//go:embed internal/process/host/*[^t].go internal/process/host/*[^s]t.go internal/process/host/*[^e]st.go
 //go:embed internal/process/layout/*[^t].go
 //go:embed internal/process/stall/*[^t].go
 //go:embed internal/process/transport/*[^t].go internal/process/transport/*[^s]t.go

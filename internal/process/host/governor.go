@@ -4,7 +4,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -27,17 +26,6 @@ const (
 	choreTime = 150 * time.Millisecond
 	// halfLife is how quickly a past peak is forgotten.
 	halfLife = 2 * time.Second
-	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
-	// minGCPercent.
-	minHeadroom, maxHeadroom = 8 << 20, 512 << 20
-	minGCPercent             = 20
-	// Even a tiny heap takes 3 ms to collect, which is a twentieth of a quiet executor's second. So up to smallHeadroom, it may
-	// grow by smallSeconds of allocation.
-	smallHeadroom, smallSeconds = 32 << 20, 4
-	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes a tenth of a second or more. The heap
-	// may then grow by longScanTimes what is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
-	// Go gives the collector a processor of its own, and not slices of the loop's.
-	longScan, longScanTimes, longScanSeconds, longScanProcs = 48 << 20, 4, 4, 4
 )
 
 // A node gets enough processors to keep each under targetLoad busy. It gets more only past fullLoad, since every further
@@ -168,41 +156,4 @@ func collections() uint64 {
 	sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(sample)
 	return sample[0].Value.Uint64()
-}
-
-type gcGovernor struct {
-	setPercent bool
-	percent    float64
-	memory     memoryGovernor
-	allocation peakRate
-	leastProcs int
-}
-
-// newGCGovernor does not count what was allocated before it, such as the addresses of PreferHugePages.
-func newGCGovernor(now time.Time) gcGovernor {
-	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(allocated)
-	return gcGovernor{
-		setPercent: os.Getenv("GOGC") == "", percent: 100, memory: newMemoryGovernor(),
-		allocation: peakRate{at: now, total: float64(allocated[0].Value.Uint64())},
-	}
-}
-
-func (g *gcGovernor) adjust() {
-	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	metrics.Read(samples)
-	rate := g.allocation.update(float64(samples[0].Value.Uint64()))
-	headroom := max(rate, min(smallSeconds*rate, smallHeadroom))
-	g.leastProcs = 0
-	if scanned := float64(min(samples[1].Value.Uint64(), samples[2].Value.Uint64())); scanned > longScan {
-		headroom, g.leastProcs = max(headroom, min(longScanTimes*scanned, longScanSeconds*rate)), longScanProcs
-	}
-	headroom = min(max(headroom, minHeadroom), maxHeadroom)
-	want := max(100*headroom/max(float64(samples[1].Value.Uint64()), leastLive), minGCPercent)
-	g.memory.adjust(g.allocation.at, int64(samples[1].Value.Uint64()))
-	if g.setPercent && math.Abs(want-g.percent) > g.percent/4 {
-		g.percent = want
-		debug.SetGCPercent(int(want))
-	}
 }

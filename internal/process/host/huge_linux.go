@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -36,9 +37,31 @@ func adviseHeap() {
 	}
 	// If any page of it has been used before, make would clear it all, which takes seconds on a busy machine. A Builder clears none.
 	var room strings.Builder
+	below := int(readHeap().held)
 	room.Grow(int(min(hugeHeap, UsableMemory()/16)))
 	room.WriteByte(0) // an empty string need not have an address
-	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(room.String()), room.Cap()), unix.MADV_HUGEPAGE)
+	pages := unsafe.Slice(unsafe.StringData(room.String()), room.Cap())
+	if unix.Madvise(pages, unix.MADV_HUGEPAGE) != nil {
+		return
+	}
+	start := uintptr(unsafe.Pointer(&pages[0])) // which is no pointer, or the allocation would stay
+	skipped := int(-start % hugePageBytes)
+	advised.Store(&front{below: below + skipped, length: len(pages) - skipped, provide: func(from, to int) {
+		for ; from < to; from += hugePageBytes { // one at a time, since the call holds up the process's calls of mmap
+			populate(start+uintptr(skipped+from), uintptr(min(to-from, hugePageBytes)))
+		}
+	}})
+}
+
+// populate is as if each page were written, with what it holds already (madvise(2); from Linux 5.14 on). It gives up its processor
+// at once, where Go would take that from a system call only after up to 10 ms.
+//
+//go:nosplit
+//go:norace
+func populate(start, length uintptr) {
+	enterSystemCall()
+	_, _, _ = syscall.RawSyscall(unix.SYS_MADVISE, start, length, unix.MADV_POPULATE_WRITE)
+	exitSystemCall()
 }
 
 // collapseProgram changes the system's cache of the file, so all processes of one program share the same huge pages.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,19 +31,12 @@ func TestAdvisingAHeapThatWasUsedTouchesNoneOfIt(t *testing.T) {
 	if ranInChild(t) {
 		return
 	}
-	resident := func() (pages int) {
-		sizes, err := os.ReadFile("/proc/self/statm")
-		require.NoError(t, err)
-		_, err = fmt.Sscan(string(sizes), new(int), &pages)
-		require.NoError(t, err)
-		return pages * os.Getpagesize()
-	}
 	runtime.GC() // so that the collector makes nothing new above the used pages
 	runtime.KeepAlive(bytes.Repeat([]byte{1}, 16<<20))
 	runtime.GC()
-	before := resident()
+	before := resident(t)
 	adviseHeap()
-	require.Less(t, resident()-before, 32<<20)
+	require.Less(t, resident(t)-before, 32<<20)
 }
 
 func TestHugePagesTakeNoneOfALimitedAddressSpace(t *testing.T) {
@@ -59,4 +53,31 @@ func TestHugePagesTakeNoneOfALimitedAddressSpace(t *testing.T) {
 	limit.Cur = pages*uint64(os.Getpagesize()) + hugeHeap*3/4
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_AS, &limit))
 	adviseHeap()
+}
+
+func TestProvidingTheHeapsPagesLeavesTheirContent(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	adviseHeap()
+	debug.FreeOSMemory()
+	f := advised.Load()
+	if f == nil {
+		t.Skip("this system has no huge pages")
+	}
+	kept, before := bytes.Repeat([]byte{7}, 8<<20), resident(t)
+	f.provide(0, min(48<<20, f.length))
+	require.Equal(t, len(kept), bytes.Count(kept, []byte{7}))
+	if unix.Madvise(kept, unix.MADV_POPULATE_WRITE) == nil && f.length >= 48<<20 { // which older kernels lack
+		require.Greater(t, resident(t)-before, 32<<20)
+	}
+}
+
+func resident(t *testing.T) int {
+	sizes, err := os.ReadFile("/proc/self/statm")
+	require.NoError(t, err)
+	var pages int
+	_, err = fmt.Sscan(string(sizes), new(int), &pages)
+	require.NoError(t, err)
+	return pages * os.Getpagesize()
 }

@@ -1,0 +1,55 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const megabyte = 1 << 20
+
+func TestTheHeapFollowsALastingLoadAndNotABurst(t *testing.T) {
+	var g gcGovernor
+	heap := heapState{live: 40 * megabyte, scanned: 40 * megabyte}
+	roomAfter := func(rate float64, lasts time.Duration) float64 {
+		var percent float64
+		for range lasts / gcEvery {
+			percent = g.percentFor(heap, rate*megabyte, gcEvery)
+		}
+		return heap.live * percent / 100 / megabyte
+	}
+	require.InDelta(t, 8, roomAfter(0, time.Minute), 0.1)
+	require.InDelta(t, 20, roomAfter(200, gcEvery), 2, "a burst")
+	require.InDelta(t, 200, roomAfter(200, 20*time.Second), 2)
+	require.Greater(t, roomAfter(0, 2*time.Second), 180.0, "a pause gives nothing back")
+	require.InDelta(t, 8, roomAfter(0, 3*time.Minute), 0.1)
+	require.InDelta(t, 512, roomAfter(5000, time.Minute), 0.1)
+	heap.scanned = megabyte
+	require.InDelta(t, 64, roomAfter(5000, 5*time.Minute), 0.1, "a heap of bytes")
+
+	heap.live = 2000 * megabyte
+	require.InDelta(t, 400, roomAfter(0, gcEvery), 0.1, "a heap that has outgrown its size still has a fifth")
+}
+
+func TestTheFrontKeepsAheadOfTheHeapAndWithinItsGoal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var got [2]int
+		f := &front{below: 4 * megabyte, length: 128 * megabyte, provide: func(from, to int) { got = [2]int{from / megabyte, to / megabyte} }}
+		provided := func(held, goal, rate float64) [2]int {
+			got = [2]int{}
+			f.advance(heapState{held: held * megabyte, goal: goal * megabyte}, rate*megabyte)
+			synctest.Wait()
+			return got
+		}
+		require.Zero(t, provided(10, 100, 0), "an idle node")
+		require.Equal(t, [2]int{6, 16}, provided(10, 100, 20))
+		require.Zero(t, provided(10, 100, 20))
+		require.Equal(t, [2]int{16, 106}, provided(15, 99, 1000))
+		require.Zero(t, provided(105, 99, 1000))
+		require.Equal(t, [2]int{46, 56}, provided(50, 99, 20), "what Go has given back")
+		require.Equal(t, [2]int{56, 128}, provided(50, 1000, 1000))
+		require.Zero(t, provided(500, 1000, 1000), "past the huge pages")
+	})
+}
