@@ -2,6 +2,7 @@ package state
 
 import (
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,10 +12,43 @@ import (
 // state otherwise misses the TLB as well as the cache. They lie outside Go's heap, so the collector leaves no
 // headroom for them, and they are valid while their owner is reachable.
 func hugePage[T any](owner *T) []byte {
+	page := takePage()
+	if page == nil {
+		return make([]byte, hugeBytes)
+	}
+	mapped.Add(hugeBytes)
+	runtime.AddCleanup(owner, unmap, unsafe.Pointer(&page[0]))
+	return page
+}
+
+// nextPage is touched ahead of its use. The first touch can take 5 ms, for which a chain would stand still (journal/fresh-memory.md).
+var nextPage struct {
+	sync.Mutex // held while it is being touched
+	page       []byte
+}
+
+// takePage does not wait for the next page.
+func takePage() (page []byte) {
+	if nextPage.TryLock() {
+		page = nextPage.page
+		go func() {
+			defer nextPage.Unlock()
+			nextPage.page = mapPage()
+			_ = unix.Madvise(nextPage.page, unix.MADV_POPULATE_WRITE) // only speed depends on it
+		}()
+	}
+	if page == nil {
+		return mapPage()
+	}
+	return page
+}
+
+// mapPage returns nil if the system refuses.
+func mapPage() []byte {
 	// Twice the size has an aligned page in it. The rest is given back, since limits on memory count all that is mapped.
 	region, err := unix.MmapPtr(-1, 0, nil, 2*hugeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return make([]byte, hugeBytes)
+		return nil
 	}
 	skip := -uintptr(region) % hugeBytes
 	start := unsafe.Add(region, skip)
@@ -24,8 +58,6 @@ func hugePage[T any](owner *T) []byte {
 	_ = unix.MunmapPtr(unsafe.Add(start, hugeBytes), hugeBytes-skip)
 	page := unsafe.Slice((*byte)(start), hugeBytes)
 	_ = unix.Madvise(page, unix.MADV_HUGEPAGE) // only a hint
-	mapped.Add(hugeBytes)
-	runtime.AddCleanup(owner, unmap, start)
 	return page
 }
 
