@@ -26,6 +26,7 @@ import "embed"
 //go:embed internal/base/cputime/*[^t].go
 //go:embed internal/base/display/*[^t].go
 //go:embed internal/base/durable/*[^t].go
+//go:embed internal/base/hugepage/*[^t].go
 //go:embed internal/base/kv/*[^t].go
 //go:embed internal/base/loan/*[^t].go
 //go:embed internal/base/merkle/*[^t].go internal/base/merkle/*[^s]t.go

@@ -1,8 +1,10 @@
 package host
 
-import "sync/atomic"
+import (
+	"sync/atomic"
 
-const hugePageBytes = 2 << 20
+	"harborline.example/harborline/internal/base/hugepage"
+)
 
 // advised is nil unless PreferHugePages has had its way.
 var advised atomic.Pointer[front]
@@ -26,12 +28,12 @@ func (f *front) advance(heap heapState, rate float64) {
 		return
 	}
 	held := max(int(heap.held)-f.below, 0)
-	if held+hugePageBytes < f.held { // Go has given some back
+	if held+hugepage.Bytes < f.held { // Go has given some back
 		f.ready, f.held = min(f.ready, held), held
 	}
 	f.held = max(f.held, held)
 	reach := min(heap.goal*(1+unusedShare), heap.held+2*gcEvery.Seconds()*rate)
-	from, to := max(f.ready, held)&^(hugePageBytes-1), min((int(reach)-f.below+hugePageBytes-1)&^(hugePageBytes-1), f.length)
+	from, to := max(f.ready, held)&^(hugepage.Bytes-1), min((int(reach)-f.below+hugepage.Bytes-1)&^(hugepage.Bytes-1), f.length)
 	if reach <= heap.held || to <= from {
 		return
 	}

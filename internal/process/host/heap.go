@@ -9,29 +9,26 @@ import (
 )
 
 const (
-	// The heap may grow by a second of allocation between collections, within these bounds, and by at least
-	// minGCPercent.
+	// The heap may grow by a second of allocation between collections, within these bounds, and by at least minGCPercent. Bytes without
+	// pointers cost a collection nothing, so it grows by no more than scanTimes what is scanned.
 	minHeadroom, maxHeadroom = 8 << 20, 512 << 20
-	minGCPercent             = 20
-	// Even a tiny heap takes 3 ms to collect, which is a twentieth of a quiet executor's second. So up to smallHeadroom, it may
-	// grow by smallSeconds of allocation.
-	smallHeadroom, smallSeconds = 32 << 20, 4
-	// Bytes without pointers cost a collection nothing. So past cheapHeadroom, the heap may grow by no more than cheapTimes what is scanned.
-	cheapHeadroom, cheapTimes = 64 << 20, 16
+	minGCPercent, scanTimes  = 20, 16
 	// A collection that follows the pointers of over longScan bytes, as those of many clients, takes a tenth of a second or more. The heap
 	// may then grow by longScanTimes what is scanned, up to longScanSeconds of allocation. The node also gets longScanProcs, with which
 	// Go gives the collector a processor of its own, and not slices of the loop's.
 	longScan, longScanTimes, longScanSeconds, longScanProcs = 48 << 20, 4, 4, 4
-	// Fresh memory costs up to 2.5 ms a megabyte, as much as a whole collection of a small heap, and a burst of load is the worst time to
-	// pay that. So the heap takes growTime to come near the size that its load calls for, and shrinkTime to give it back (journal/fresh-memory.md).
-	growTime, shrinkTime = 4 * time.Second, 30 * time.Second
+	// Even a tiny heap takes 3 ms to collect, which is a twentieth of a quiet executor's second. So up to smallHeadroom, it may
+	// grow by smallSeconds of allocation. But a fresh megabyte can cost as much, so only a lasting load gets that, within about growTime.
+	// The heap keeps its size for about shrinkTime, or each burst would pay for the same pages again (journal/fresh-memory.md).
+	smallHeadroom, smallSeconds = 32 << 20, 4
+	growTime, shrinkTime        = 4 * time.Second, 30 * time.Second
 )
 
 // gcGovernor decides how large the heap gets between collections, and has its pages ready before they are used.
 type gcGovernor struct {
 	setPercent bool
 	percent    float64
-	size       float64 // that the heap is to reach
+	size       float64 // that the lasting load calls for
 	memory     memoryGovernor
 	allocation peakRate
 	leastProcs int
@@ -67,7 +64,7 @@ func (g *gcGovernor) adjust() {
 	heap, last := readHeap(), g.allocation
 	peak := g.allocation.update(heap.allocated)
 	passed := max(g.allocation.at.Sub(last.at), gcEvery)
-	want := g.percentFor(heap, (heap.allocated-last.total)/passed.Seconds(), passed)
+	want := g.percentFor(heap, peak, (heap.allocated-last.total)/passed.Seconds(), passed)
 	g.memory.adjust(g.allocation.at, int64(heap.live))
 	if g.setPercent && math.Abs(want-g.percent) > g.percent/8 {
 		g.percent = want
@@ -77,18 +74,26 @@ func (g *gcGovernor) adjust() {
 	g.front.advance(heap, peak)
 }
 
-// percentFor moves the heap's size on by the time that has passed, in which it has had so many bytes a second allocated.
-func (g *gcGovernor) percentFor(heap heapState, rate float64, passed time.Duration) float64 {
+// percentFor takes the recent peak of the bytes allocated in a second, and their rate in the time that has passed since the last call.
+func (g *gcGovernor) percentFor(heap heapState, peak, rate float64, passed time.Duration) float64 {
 	const leastLive = 4 << 20 // the runtime treats a smaller heap as if it had this size
-	headroom := max(min(rate, max(cheapHeadroom, cheapTimes*heap.scanned)), min(smallSeconds*rate, smallHeadroom))
-	if g.leastProcs = 0; heap.scanned > longScan {
-		headroom, g.leastProcs = max(headroom, min(longScanTimes*heap.scanned, longScanSeconds*rate)), longScanProcs
-	}
-	lacking, takes := heap.live+min(headroom, maxHeadroom)-g.size, growTime
+	lacking, takes := heap.live+max(heap.roomFor(rate), min(smallSeconds*rate, smallHeadroom))-g.size, growTime
 	if lacking < 0 {
 		takes = shrinkTime
 	}
 	g.size -= lacking * math.Expm1(-passed.Seconds()/takes.Seconds())
-	g.size = heap.live + min(max(g.size-heap.live, minHeadroom), maxHeadroom)
-	return max(100*(g.size-heap.live)/max(heap.live, leastLive), minGCPercent)
+	if g.leastProcs = 0; heap.scanned > longScan {
+		g.leastProcs = longScanProcs
+	}
+	headroom := min(max(heap.roomFor(peak), g.size-heap.live), maxHeadroom)
+	return max(100*headroom/max(heap.live, leastLive), minGCPercent)
+}
+
+// roomFor is the headroom that a rate of allocation gets at once.
+func (h heapState) roomFor(rate float64) float64 {
+	room := min(rate, scanTimes*h.scanned)
+	if h.scanned > longScan {
+		room = max(room, min(longScanTimes*h.scanned, longScanSeconds*rate))
+	}
+	return min(max(room, minHeadroom), maxHeadroom)
 }

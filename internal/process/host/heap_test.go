@@ -10,27 +10,29 @@ import (
 
 const megabyte = 1 << 20
 
-func TestTheHeapFollowsALastingLoadAndNotABurst(t *testing.T) {
+func TestTheHeapGetsRoomAtOnceOnlyWhereCollectionsAreDear(t *testing.T) {
 	var g gcGovernor
-	heap := heapState{live: 40 * megabyte, scanned: 40 * megabyte}
+	heap := heapState{live: 20 * megabyte, scanned: megabyte}
 	roomAfter := func(rate float64, lasts time.Duration) float64 {
 		var percent float64
 		for range lasts / gcEvery {
-			percent = g.percentFor(heap, rate*megabyte, gcEvery)
+			percent = g.percentFor(heap, rate*megabyte, rate*megabyte, gcEvery)
 		}
 		return heap.live * percent / 100 / megabyte
 	}
 	require.InDelta(t, 8, roomAfter(0, time.Minute), 0.1)
-	require.InDelta(t, 20, roomAfter(200, gcEvery), 2, "a burst")
-	require.InDelta(t, 200, roomAfter(200, 20*time.Second), 2)
-	require.Greater(t, roomAfter(0, 2*time.Second), 180.0, "a pause gives nothing back")
+	require.InDelta(t, 16, roomAfter(200, gcEvery), 0.1, "a burst of bytes")
+	require.InDelta(t, 32, roomAfter(8, time.Minute), 0.1)
+	require.Greater(t, roomAfter(0, 2*time.Second), 30.0, "a pause gives nothing back")
 	require.InDelta(t, 8, roomAfter(0, 3*time.Minute), 0.1)
-	require.InDelta(t, 512, roomAfter(5000, time.Minute), 0.1)
-	heap.scanned = megabyte
-	require.InDelta(t, 64, roomAfter(5000, 5*time.Minute), 0.1, "a heap of bytes")
 
-	heap.live = 2000 * megabyte
-	require.InDelta(t, 400, roomAfter(0, gcEvery), 0.1, "a heap that has outgrown its size still has a fifth")
+	for _, live := range []float64{40, 80, 160, 320} {
+		heap = heapState{live: live * megabyte, scanned: 30 * megabyte}
+		require.InDelta(t, 200, roomAfter(200, gcEvery), 0.1, "a rush, in which the live heap grows")
+	}
+	require.InDelta(t, 480, roomAfter(5000, time.Minute), 0.1)
+	heap.live = 4000 * megabyte
+	require.InDelta(t, 800, roomAfter(0, gcEvery), 0.1, "a large heap has a fifth")
 }
 
 func TestTheFrontKeepsAheadOfTheHeapAndWithinItsGoal(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/harborline/internal/base/hugepage"
 )
 
 // hugeHeap is how much of the heap may have huge pages. Go fills the lowest addresses first, so that is its busiest part.
@@ -45,10 +47,10 @@ func adviseHeap() {
 		return
 	}
 	start := uintptr(unsafe.Pointer(&pages[0])) // which is no pointer, or the allocation would stay
-	skipped := int(-start % hugePageBytes)
+	skipped := int(-start % hugepage.Bytes)
 	advised.Store(&front{below: below + skipped, length: len(pages) - skipped, provide: func(from, to int) {
-		for ; from < to; from += hugePageBytes { // one at a time, since the call holds up the process's calls of mmap
-			populate(start+uintptr(skipped+from), uintptr(min(to-from, hugePageBytes)))
+		for ; from < to; from += hugepage.Bytes { // one at a time, since the call holds up the process's calls of mmap
+			populate(start+uintptr(skipped+from), uintptr(min(to-from, hugepage.Bytes)))
 		}
 	}})
 }
