@@ -11,6 +11,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -30,7 +31,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// Class picks one of the links to a peer. Messages keep their order only within a class.
+// Class picks one of the links to a peer. Messages keep their order only within a class. A turn writes the classes in this order.
 type Class uint8
 
 const (
@@ -172,6 +173,7 @@ func (t *Transport) Flush(now time.Time, moreToDo bool) {
 		t.dirty = append(t.dirty, t.full...)
 		t.full, t.dealAt = t.full[:0], time.Time{}
 	}
+	slices.SortStableFunc(t.dirty, func(a, b *link) int { return cmp.Compare(a.class, b.class) }) // each write holds up those behind it
 	lending := !t.handover.underWay()
 	if lending {
 		t.lend(now, moreToDo)
