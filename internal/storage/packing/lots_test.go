@@ -137,3 +137,12 @@ func TestLaterPacksShowThatABuilderIsIdle(t *testing.T) {
 	require.Empty(t, r.packs)
 	require.True(t, r.RunUntil(20*time.Second, func() bool { return len(r.packs) > 0 }), "a turn would take two minutes")
 }
+
+func TestAMissingReceiptCostsTheWaitOnceForAllOpenLots(t *testing.T) {
+	r := newRig(t, 12, short, func(n *sim.Node) { archiveOf(n).Down = n.ID.Index == 5 })
+	for range 8 {
+		r.save(3, 100_000)
+		r.Run(3 * time.Second)
+	}
+	require.NoError(t, r.packedWithin(2*time.Minute))
+}

@@ -113,13 +113,15 @@ func (c *Core) needsAll(o *offer) bool {
 
 // passTime ends the turns that have had their time. Each is longer than the last, so that one is long enough for a slow network.
 func (c *Core) passTime() {
-	if _, possible := c.coding(); !possible {
+	coding, possible := c.coding()
+	if !possible {
 		return
 	}
-	absent, begun, queued := c.absent(), len(c.begun()), false
+	anyAbsent, begun, queued := len(c.absent()) > 0, len(c.begun()), false
 	for i, r := range c.turns.lots {
 		ticks := c.ticksFor(i, queued || i >= begun)
-		queued = queued || (r.movedAt != 0 && c.ticks-r.movedAt < c.patience/hurry)
+		moves := r.movedAt != 0 && c.ticks-r.movedAt < c.patience/hurry
+		queued = queued || moves
 		if r.last == 0 || slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil || (i >= renewedLots && c.isSigned(o)) }) {
 			continue
 		}
@@ -135,14 +137,16 @@ func (c *Core) passTime() {
 		case r.waited > c.patience*(1+int(r.turn)),
 			o == nil && c.isAbsent(c.builderOf(r.first, r.turn)),
 			o != nil && r.waited > silentTicks && c.isLost(o),
-			o != nil && len(absent) > 0 && c.needsAll(o): // and packs have waited long enough for that member
+			// Packs have waited long enough for one member, and so each lot need not.
+			o != nil && o.pack.Coding.Needed > coding.Needed && (anyAbsent || (c.isVouched(o) && !moves && !c.isSigned(o))):
 			r.begin(r.turn + 1)
 		}
 	}
 }
 
 // ticksFor is what a tick counts for in a lot's turn. It counts for none while the lot is not begun, or may be queued behind
-// an earlier one that is moving, so a backlog makes nobody step in. It counts for more once many later lots have their vouchers, since the network is then not slow.
+// an earlier one that is moving, so a backlog makes nobody step in. It counts for more once many later lots have their vouchers, since the
+// network is then not slow.
 func (c *Core) ticksFor(at int, queued bool) int {
 	passedBy := 0
 	for _, later := range c.turns.lots[at+1:] {
