@@ -103,6 +103,7 @@ type round struct {
 	turns        turns
 	sealed       bool     // the last segment, so that it can be compacted or archived
 	settlings    []*batch // the originals of held
+	waste        []batch  // those of dropped that no debt has claimed
 }
 
 func (n *Node) deliver(p *wire.ProvenSlice) {
@@ -362,9 +363,10 @@ func (r *round) enter(u *update) error {
 	for i := range r.held {
 		u.hold(r.held[i].Root, r.held[i].location())
 	}
+	r.waste = u.holdOwed(r.dropped, r.life)
 	unread := u.checkpoint.unread(u.checkpoint.releasable(r.readable))
-	for i := range r.dropped {
-		b := &r.dropped[i]
+	for i := range r.waste {
+		b := &r.waste[i]
 		u.usage(b.at).Dead += uint64(b.bytes())
 		if unread.Overlaps(slots{After: b.LastSlot - min(b.LastSlot, r.life+1), Until: b.LastSlot}) { // such a slot may have ordered it
 			u.recover(unclaimed(b.at, b.label))
@@ -418,7 +420,7 @@ func (n *Node) conclude(r *round) {
 			c.applied()
 		}
 	}
-	n.metrics.dropped.Add(float64(len(r.dropped)))
+	n.metrics.dropped.Add(float64(len(r.waste)))
 	n.noteDamaged(r.damaged)
 	if r.writeOffFrom != nil {
 		n.writeOff.cursor = r.writeOffNext

@@ -144,6 +144,34 @@ func (u *update) order(d debt) (owed bool) {
 	return owed
 }
 
+// holdOwed enters those of some expired records that are debts, and returns the rest. Such a record came after its slot was read, and a
+// start made the node forget that slot.
+func (u *update) holdOwed(expired []batch, life wire.Slot) []batch {
+	if len(expired) == 0 || u.checkpoint.owed() == 0 {
+		return expired
+	}
+	byLastSlot := func(a, b batch) int { return cmp.Compare(a.LastSlot, b.LastSlot) }
+	first, last, owed := slices.MinFunc(expired, byLastSlot).LastSlot, slices.MaxFunc(expired, byLastSlot).LastSlot, map[sig.Hash]debt{}
+	for _, lost := range []bool{true, false} {
+		from := debt{slot: first - min(first, life), lost: lost}
+		u.err = cmp.Or(u.err, u.scanDebts(from.key(), func(d debt) bool {
+			if d.lost != lost || d.slot > last {
+				return false
+			}
+			owed[d.root] = d
+			return true
+		}))
+	}
+	return slices.DeleteFunc(slices.Clone(expired), func(b batch) bool {
+		d, found := owed[b.Root]
+		if found = found && u.has(d); found {
+			b.Slot, b.Signed = d.slot, d.mayBeSigned()
+			u.hold(b.Root, b.location())
+		}
+		return found
+	})
+}
+
 // unvouched reports whether a record was only found in the archive.
 func (x *index) unvouched(l location) bool { return l.Slot == 0 && x.archived(l.At.Segment()) }
 
