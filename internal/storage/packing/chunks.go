@@ -17,6 +17,8 @@ const (
 	suspectTicks = 10 * ticksPerSecond
 	// maxServing chunks may be open for one member. It is refused further ones.
 	maxServing = 512
+	// checkTime is about what it takes to hash a chunk, which is less than to hand it to a thread.
+	checkTime = 50 * time.Microsecond
 	// keptProvers spare most reads the tree.
 	keptProvers = 64
 )
@@ -76,7 +78,7 @@ func (c *Core) hearChunk(from uint8, m *wire.FoundChunk) {
 	delete(c.chunks.asks, m.Request)
 	a.timer.Cancel()
 	var chunk *pack.Checked
-	c.cfg.Work(func() {
+	c.cfg.Compute(checkTime, func() {
 		if checked, err := pack.CheckChunk(a.pack, a.at, m.Chunk); err == nil {
 			chunk = &checked
 		}

@@ -161,8 +161,12 @@ func (s shelf) put(d *draft, toArchive bool, brake brake) error {
 		return err
 	}
 	return durable.Replace(s.fs, s.onDisk(name), func(file vfs.File) error {
+		buffer := make([]byte, min(size, writeBytes))
 		for written := int64(0); written < size; written += writeBytes {
-			if _, err := io.CopyN(file, content, min(size-written, writeBytes)); err != nil {
+			step := buffer[:min(size-written, writeBytes)]
+			if _, err := io.ReadFull(content, step); err != nil {
+				return err
+			} else if _, err := file.Write(step); err != nil {
 				return err
 			} else if _, err := file.SyncTo(min(size, written+writeBytes)); err != nil {
 				return err
