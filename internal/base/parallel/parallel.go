@@ -54,6 +54,14 @@ func Begin(piece func()) (wait func()) {
 	return running.Wait
 }
 
+// Offer is Begin for a caller that would rather run the piece itself than wait for a processor to become free. It must call finish
+// before it returns to a core.
+func Offer(piece func()) (finish func()) {
+	finish = sync.OnceFunc(piece)
+	go finish()
+	return finish
+}
+
 // demandLasts is how long a Demand holds.
 const demandLasts = 2 * time.Second
 

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"encoding/binary"
 	"fmt"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -97,6 +98,32 @@ func TestADeepStackHasTheSameRootOnOneProcessorAsOnMany(t *testing.T) {
 		return c.Commitment.Mark.Root
 	}
 	require.Equal(t, rootOn(1), rootOn(8))
+}
+
+// A report that is admitted in the very next slot makes that slot wait for the hashing.
+func TestSlotsThatAreHashedBesideTheNextHaveTheSameOutputs(t *testing.T) {
+	for _, late := range []wire.Slot{1, 2, 3} {
+		alone, beside := newBusyChain(t, 5000), newBusyChain(t, 5000)
+		var want, got []*resolve.Output
+		for range 8 {
+			in := alone.next()
+			out, _, _, err := alone.Step(in, 0)
+			require.NoError(t, err)
+			if want = append(want, out); out.Report != nil {
+				alone.mail[in.Slot+late] = append(alone.mail[in.Slot+late], *out.Report)
+				beside.mail[in.Slot+late] = append(beside.mail[in.Slot+late], *out.Report)
+			}
+			out, _, _, err = beside.StepOn(beside.next(), 0)
+			require.NoError(t, err)
+			got = append(got, out)
+		}
+		beside.Chain.AwaitSeal()
+		for i := range want {
+			require.True(t, reflect.DeepEqual(want[i], got[i]), "slot %d, with reports %d late", i+1, late)
+		}
+		require.Equal(t, alone.Chain.Snapshot(), beside.Chain.Snapshot())
+		require.Equal(t, alone.Chain.Stats(), beside.Chain.Stats())
+	}
 }
 
 // BenchmarkBusySlot reports the medians of the two stages. Once its reports are late, nearly all of an exchange's calls are provisional first.

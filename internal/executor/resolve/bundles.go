@@ -32,26 +32,30 @@ func sameVerdicts(a, b *wire.Report) bool {
 func (c *Chain) deadline(it *item) wire.Slot { return it.place.Slot + c.cfg.Params.Deadline }
 
 func (c *Chain) open(it *item) {
-	c.legs.add(it)
+	it.legAt = c.legs.add(it.place.Slot, it)
 	if it.refused() {
 		c.refusedLegs++
 	}
-	c.charge(it, it.awaited(), (*line).add)
+	c.charge(it, 0, it.awaited())
 }
 
-// charge adds a leg to the lines of some of its counterparts, or removes it.
-func (c *Chain) charge(it *item, legs legSet, change func(*line, *item)) {
-	for ; legs != 0 && !it.refused(); legs &= legs - 1 {
-		if chain := it.chains[legs.first()]; chain != c.cfg.Chain {
-			change(c.counterpart(chain), it)
+// charge follows a change of the counterparts that a leg waits for.
+func (c *Chain) charge(it *item, before, after legSet) {
+	for legs := before ^ after; legs != 0 && !it.refused(); legs &= legs - 1 {
+		switch chain := it.chains[legs.first()]; {
+		case chain == c.cfg.Chain:
+		case after&(1<<legs.first()) != 0:
+			c.counterpart(chain).countIn(it.place.Slot)
+		default:
+			c.counterpart(chain).countOut(it.place.Slot)
 		}
 	}
 }
 
-// counterpart returns the legs that wait for a chain's verdict.
-func (c *Chain) counterpart(chain wire.ChainID) *line {
+// counterpart counts the legs that wait for a chain's verdict.
+func (c *Chain) counterpart(chain wire.ChainID) *calendar {
 	for int(chain) >= len(c.counterparts) {
-		c.counterparts = append(c.counterparts, nil)
+		c.counterparts = append(c.counterparts, calendar{})
 	}
 	return &c.counterparts[chain]
 }
@@ -59,7 +63,7 @@ func (c *Chain) counterpart(chain wire.ChainID) *line {
 // openLeg finds the leg that a verdict speaks of. Every chain of a bundle judges this alike, and a verdict that
 // passes is shown to all of them, so a chain that lies cannot set them apart.
 func (c *Chain) openLeg(v *wire.Verdict) *item {
-	if it := c.items[v.ID]; it != nil && it.isLeg() && it.place == v.Place && slices.Equal(it.chains, v.Chains) {
+	if it := c.item(&v.ID); it != nil && it.isLeg() && it.place == v.Place && slices.Equal(it.chains, v.Chains) {
 		return it
 	}
 	return nil
@@ -68,7 +72,7 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
 	if r.MadeBy(c.cfg.Chain) {
-		switch {
+		switch c.awaitReport(r); {
 		case c.forfeits():
 		case len(c.unconfirmed) > 0 && c.sameReport(c.unconfirmed[0].Report, r):
 			c.unconfirmed = slices.Delete(c.unconfirmed, 0, 1)
@@ -77,9 +81,12 @@ func (c *Chain) count(r *wire.Report) error {
 		}
 		c.confirmed = r.Slot
 	}
-	for i := range r.Verdicts {
-		if it := c.openLeg(&r.Verdicts[i]); it != nil {
-			c.vote(it, r, &r.Verdicts[i])
+	for verdicts := range slices.Chunk(r.Verdicts, prefetchEntries) {
+		c.prefetchLegs(verdicts)
+		for i := range verdicts {
+			if it := c.openLeg(&verdicts[i]); it != nil {
+				c.vote(it, r, &verdicts[i])
+			}
 		}
 	}
 	return nil
@@ -104,8 +111,7 @@ func (c *Chain) vote(it *item, r *wire.Report, v *wire.Verdict) {
 		if it.decider != 0 && wire.LateYes(c.sharedRules(), c.cfg.Params, it.place, c.slot) {
 			it.late |= 1 << leg
 		}
-		c.charge(it, before&^it.awaited(), (*line).remove)
-		c.charge(it, it.awaited()&^before, (*line).add)
+		c.charge(it, before, it.awaited())
 		c.markDirty(it)
 		if it.stage == parked && c.mayDecide(it) {
 			c.wake(it)
@@ -130,12 +136,14 @@ func turnTakenBy(chain wire.ChainID) wire.Reason {
 
 // resolve ends a bundle on this chain.
 func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
-	c.legs.remove(it)
-	c.inTheWay.remove(it)
+	c.legs.remove(it.place.Slot, it.legAt)
+	if it.header != nil {
+		c.inTheWay.remove(it)
+	}
 	if it.refused() {
 		c.refusedLegs--
 	}
-	c.charge(it, it.awaited(), (*line).remove)
+	c.charge(it, it.awaited(), 0)
 	c.endForecast(it)
 	switch it.stage {
 	case stacked:
@@ -160,7 +168,6 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 
 // endWait takes a leg that has not run out of all that it waits in.
 func (c *Chain) endWait(it *item) {
-	c.ready.removeAt(it.phase, it)
 	c.wakeYielders(c.stopWaiting(it))
 	c.leaveLine(it)
 }
@@ -207,13 +214,26 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 			c.setRevoked(it, nil)
 		}
 	}
-	it.stage = done
-	if it.kept {
-		delete(c.items, it.id)
+	promoted := it.stage == stacked
+	if it.stage = done; it.kept {
+		c.items.remove(c.hashOf(&it.id), it)
+		c.senders.leave(it)
+		it.dropFollowers()
 		c.backlogBytes -= it.size
 		c.largeBytes -= it.large
-		c.markDirty(it)
+		c.retire(it, promoted)
 	}
+}
+
+// retire takes a kept item that is done out of the digest. One that was promoted is reused at once, while it is in the cache, unless
+// a sealer has yet to read it. Whoever has ended any other may still look at it.
+func (c *Chain) retire(it *item, promoted bool) {
+	if !promoted || it.dirty || (c.hashing != nil && it.copiedIn == c.sealer.out.Slot) {
+		c.markDirty(it)
+		return
+	}
+	c.retired = append(c.retired, it.position)
+	c.recycle(it)
 }
 
 // rollBack runs all that is unconfirmed again, because a report missed the log. The reports that were built on
@@ -251,12 +271,15 @@ func (c *Chain) fireTimers() {
 	if len(c.unconfirmed) > 0 && c.unconfirmed[0].Slot+c.cfg.Params.ReportAge <= c.slot {
 		c.rollBack()
 	}
-	for len(c.legs) > 0 && c.deadline(c.legs[0].item) <= c.slot {
-		it := c.legs[0].item
-		c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.culprit())
+	if c.slot >= c.cfg.Params.Deadline {
+		for _, it := range c.legs.upTo(c.slot - c.cfg.Params.Deadline) {
+			c.resolve(it, wire.Reason{Cause: wire.TimedOut}, it.culprit())
+		}
 	}
-	for len(c.timers) > 0 && c.timers[0].due <= c.slot {
-		c.wake(c.timers[0].item)
+	for _, it := range c.timers.upTo(c.slot) {
+		if it.due != 0 { // or an earlier one has woken it
+			c.wake(it)
+		}
 	}
 }
 
@@ -268,7 +291,7 @@ func (c *Chain) lastReport() wire.Slot {
 	return c.confirmed
 }
 
-// report makes the slot's report, if one is due. The digest must be up to date, and is so again afterwards.
+// report makes the slot's report, if one is due. The sealer gives it its fingerprint and its hash.
 func (c *Chain) report() *wire.Report {
 	heartbeat := c.slot%c.cfg.Params.Heartbeat == 0 && c.lastWork > c.lastReport()
 	if c.forfeits() {
@@ -279,8 +302,6 @@ func (c *Chain) report() *wire.Report {
 	}
 	r := &wire.Report{Chain: c.cfg.Chain, Slot: c.slot, Prev: c.lastReport(), Verdicts: drain(&c.verdicts, nil)}
 	r.Withdrawals, c.withdrawals = c.withdrawals, nil
-	copy(r.Fingerprint[:], c.digest[:])
-	c.unconfirmed = append(c.unconfirmed, ownReport{r, hashReport(r)})
-	c.updateDigest()
+	c.unconfirmed = append(c.unconfirmed, ownReport{Report: r})
 	return r
 }

@@ -2,11 +2,10 @@ package resolve
 
 import (
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"harborline.example/harborline/app"
-	"harborline.example/harborline/internal/base/merkle"
-	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/base/slab"
 	"harborline.example/harborline/internal/executor/resolve/idset"
@@ -23,41 +22,35 @@ type Chain struct {
 	growth      growth
 	gas         gasBudget
 	migration   migration
-	alarm       wire.Slot         // in which it looks after its scheduled calls, or 0 if it has none
-	items       map[wire.ID]*item // all without an outcome
+	alarm       wire.Slot   // in which it looks after its scheduled calls, or 0 if it has none
+	items       index[item] // by id: all without an outcome
 	unconfirmed []ownReport
 	ids         *idset.Set
 	closed      []cohort // ascending: those of the legs that were skipped
 
 	// Indexes, which follow from the items.
-	legs         line
+	legs         calendar // by the slot of their place
 	refusedLegs  int
-	counterparts []line                                // by chain: the legs that wait for it
-	senders      lines[app.Account]                    // by sender: the calls that wait in its line
-	straying     lines[app.Account]                    // by sender: holders that could use other keys in another run, and have not been passed
-	unforecast   lines[app.Account]                    // by sender: legs that stand aside, and have no forecast yet
-	uncertain    lines[kind]                           // calls whose forecast may miss keys that they will use
-	passed       lines[kind]                           // the uncertain calls that keep a list of what later calls have used
-	squeezable   lines[app.Account]                    // by sender: waiting calls whose funds an earlier call may still use up
-	followers    lines[uint64]                         // by a call's position: the calls that wait behind it
-	routes       lines[route]                          // legs that stand aside with a forecast, and would take holds
-	forecasts    map[app.Account]map[string]*forecasts // by sender and key
+	counterparts []calendar // by chain: counts the legs that wait for it, likewise
+	senders      senders
+	routes       lines[route]     // legs that stand aside with a forecast, and would take holds
+	forecasts    index[forecasts] // by sender and key
 	waiting      int
 	heldUp       line // the transactions that a hold blocks, unless it is on a counter
 	inTheWay     line // all legs that have a turn to withdraw, and some that had one
 	keys         keyTable
 	heldKeys     int
-	timers       line
+	timers       calendar
 	untimed      line    // the calls that wait for the time
 	stack        []*item // in the order that they ran; the first is a deciding leg
-	stackedBy    map[app.Account]int
-	uncovered    bool // after Restore: the cells do not show the stack yet
+	uncovered    bool    // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	largeBytes   int
 	unretired    unretired
 	revocations  revocations
-	itemHashes   merkle.Trie
 	digest       sig.Hash
+	sealer       sealer
+	hashing      func() // finishes a SealLater that has not ended
 
 	// For the slot being stepped.
 	out            *Output
@@ -65,23 +58,23 @@ type Chain struct {
 	block          uint64 // the slot's own, or 0 unless the chain runs the EVM
 	toldTime       bool   // the slice is not empty
 	asksTime       bool   // so it sends a report, even without verdicts
-	ready          line
+	ready          turns
 	verdicts       []wire.Verdict
 	withdrawals    []wire.Withdrawal
 	ended          []wire.Outcome
 	endedFor       []uint8
 	endedBy        []wire.Call
 	announced      []Provisional
+	retired        []uint64 // the positions of items that are done, and not among the dirty
 	dirty          []*item
-	settled        []settled
 	call           call
 	trials         map[*item]*groupTrial // by leg: the last that it passed
 	trialFuel      int
 	outcomeBytes   int
-	spare          []*item
-	spareForecasts forecastPool
-	hasher         sig.Hasher
+	spare          pool[item]
+	spareForecasts pool[forecasts]
 	slabs          slabs
+	prefetchedTo   uint64 // the stack, by stackedAt
 	predictor      predictor
 	guessing       guessing
 
@@ -102,8 +95,6 @@ type slabs struct {
 	gateways    slab.Of[uint8]
 	provisional slab.Of[Provisional]
 	ids         slab.Of[IDChunk]
-	hashes      slab.Of[sig.Hash]
-	levels      slab.Of[[]sig.Hash]
 }
 
 // progress is the chain's scalar state.
@@ -122,11 +113,8 @@ const firstTime wire.Time = 1
 // New returns a chain at slot 0.
 func New(cfg Config) *Chain {
 	c := &Chain{
-		cfg: cfg, items: map[wire.ID]*item{}, ids: idset.New(),
-		senders: lines[app.Account]{}, straying: lines[app.Account]{}, stackedBy: map[app.Account]int{},
-		uncertain: lines[kind]{}, forecasts: map[app.Account]map[string]*forecasts{}, trials: map[*item]*groupTrial{},
-		unforecast: lines[app.Account]{}, followers: lines[uint64]{}, routes: lines[route]{},
-		passed: lines[kind]{}, squeezable: lines[app.Account]{},
+		cfg: cfg, items: newIndex[item](), ids: idset.New(), senders: senders{index: newIndex[sender](), seed: maphash.MakeSeed()},
+		forecasts: newIndex[forecasts](), trials: map[*item]*groupTrial{}, routes: lines[route]{},
 	}
 	c.revocations = revocations{pending: lines[grantee]{}, recovering: lines[grantee]{}, changed: map[app.Account]bool{}}
 	c.call.scratch = new(scratch)
@@ -178,13 +166,13 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	}
 	c.beginGuessing(final, in.Batches)
 	defer c.endGuessing() // if a read fails
-	c.tryReady(lastPhaseHolding)
+	c.tryReady(final, lastPhaseHolding)
 	heeded := c.toldTime || timer == in.Slot // any other slot may be left out
 	if heeded {
 		c.startScheduled()
 	}
 	c.admitBatches(final, &in)
-	c.tryReady(phaseDeciding)
+	c.tryReady(final, phaseDeciding)
 	c.endGuessing()
 	c.withdraw()
 	c.asksTime = (heeded || len(c.keys.rescheduled) > 0) && c.setAlarm()
@@ -213,7 +201,7 @@ func (c *Chain) admitBatches(final Store, in *Input) {
 }
 
 // phase orders the work of a slot. Within a phase, items go in log order.
-type phase = wire.Slot
+type phase uint8
 
 const (
 	phaseFirst phase = iota
@@ -228,12 +216,13 @@ const (
 	phaseDeciding = lastPhaseHolding + 1
 )
 
-func (c *Chain) tryReady(until phase) {
-	for len(c.ready) > 0 && c.ready[0].due <= until {
-		it := c.ready[0].item
-		c.ready.removeAt(it.phase, it)
-		c.reauthorize(it)
-		c.tryInTurn(it)
+func (c *Chain) tryReady(final Store, until phase) {
+	for turns := c.ready.all(); len(turns) > 0 && turns[len(turns)-1].phase <= until; turns = c.ready.all() {
+		c.prefetchTurns(final, turns)
+		if it := c.ready.pop(); it.stage == ready {
+			c.reauthorize(it)
+			c.tryInTurn(it)
+		}
 	}
 }
 
@@ -265,21 +254,6 @@ func (c *Chain) finish() *Output {
 	return out
 }
 
-// Seal completes the output of Run. It does not read final state, so the writes may be applied meanwhile.
-func (c *Chain) Seal() {
-	out := c.out
-	if min(len(out.Outcomes), len(c.dirty)) < hashPiece {
-		c.hashOutcomes()
-	} else {
-		parallel.Do(c.hashOutcomes, c.hashItems)
-	}
-	c.updateDigest()
-	out.Report = c.report()
-	out.Digest = c.digest
-	c.out, c.toldTime, c.asksTime = nil, false, false
-	clear(c.trials)
-}
-
 // drain empties a list that is reused from slot to slot, and returns a copy of what it had.
 func drain[T any](list *[]T, room *slab.Of[T]) []T {
 	kept := room.Clone(*list)
@@ -293,7 +267,8 @@ func (c *Chain) keep(it *item, s stage) {
 	if !it.kept {
 		it.kept = true
 		it.detach()
-		c.items[it.id] = it
+		c.items.add(c.hashOf(&it.id), it)
+		c.senders.join(it)
 	}
 	if s != ready && len(it.args) > lightBytes { // no limit counts its decoded form
 		it.call = nil
@@ -304,6 +279,18 @@ func (c *Chain) keep(it *item, s stage) {
 	it.stage, it.size, it.large = s, size, large
 	c.revocations.note(it)
 	c.markDirty(it)
+}
+
+func (c *Chain) hashOf(id *wire.ID) uint64 { return maphash.Bytes(c.keys.seed, id[:]) }
+
+// item returns the kept one with an id, or nil.
+func (c *Chain) item(id *wire.ID) *item {
+	hash := c.hashOf(id)
+	it, at := c.items.next(hash, hash)
+	for it != nil && it.id != *id {
+		it, at = c.items.next(hash, at)
+	}
+	return it
 }
 
 // NextTimer is the next slot that must be stepped even if its slice is empty, or 0 if there is none.
@@ -328,11 +315,11 @@ func (c *Chain) nextDeadline(covered wire.Slot) (next wire.Slot) {
 	if len(c.unconfirmed) > 0 {
 		consider(c.unconfirmed[0].Slot + p.ReportAge)
 	}
-	if len(c.legs) > 0 {
-		consider(c.deadline(c.legs[0].item))
+	if c.legs.count > 0 {
+		consider(c.legs.first() + p.Deadline)
 	}
-	if len(c.timers) > 0 {
-		consider(c.timers[0].due)
+	if c.timers.count > 0 {
+		consider(c.timers.first())
 	}
 	if covered > c.lastReport() {
 		consider((c.slot/p.Heartbeat + 1) * p.Heartbeat)
@@ -357,7 +344,7 @@ func (c *Chain) Time() wire.Time { return c.time }
 
 // Open returns the place of an id that has one but no outcome yet.
 func (c *Chain) Open(id wire.ID) (wire.Place, bool) {
-	if it := c.items[id]; it != nil {
+	if it := c.item(&id); it != nil {
 		return it.place, true
 	}
 	return wire.Place{}, false
@@ -375,7 +362,7 @@ func (c *Chain) Unconfirmed() []*wire.Report {
 // Stats returns the gauges and counts.
 func (c *Chain) Stats() Stats {
 	s := c.counts
-	s.OpenLegs, s.RefusedLegs, s.Waiting = len(c.legs)-c.refusedLegs, c.refusedLegs, c.waiting
+	s.OpenLegs, s.RefusedLegs, s.Waiting = c.legs.count-c.refusedLegs, c.refusedLegs, c.waiting
 	s.Provisional, s.BacklogBytes, s.HeldKeys, s.IDs = len(c.stack), c.backlogBytes, c.heldKeys, c.ids.Len()
 	s.LargeCallBytes = c.largeBytes
 	return s

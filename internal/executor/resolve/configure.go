@@ -9,7 +9,7 @@ import (
 // Holds, effects and groups that exist stay. Whatever runs from now on, for the first time or again, runs under cfg.
 func (c *Chain) Configure(cfg Config) {
 	if cfg.App != c.cfg.App {
-		for _, it := range c.items {
+		for it := range c.items.all() {
 			it.call = nil // a restored replica would decode it with the new version
 		}
 	}

@@ -17,11 +17,6 @@ var holdDenied = wire.Reason{
 func (c *Chain) admitBatch(batch *Batch, final Store, lagging []wire.ChainID) {
 	for entries := range slices.Chunk(batch.Entries, prefetchEntries) {
 		var lanes [prefetchEntries]idset.Lane
-		for i := range entries {
-			if leg := &entries[i].Leg; leg.Lane != 0 {
-				lanes[i] = idset.LaneOf(leg.Signer, leg.Lane)
-			}
-		}
 		c.prefetch(final, entries, lanes[:len(entries)])
 		for i := range entries {
 			c.beginEntry()
@@ -46,7 +41,7 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 		return
 	}
 	c.position++
-	it := c.newItem()
+	it := c.spare.take()
 	it.position, it.id, it.gateway = c.position, e.ID, batch.Gateway
 	it.place = wire.Place{Slot: c.slot, Batch: batch.Index}
 	it.signer, it.method, it.several, it.call = e.Leg.Signer, e.Leg.Method, len(e.Leg.MoreCalls) > 0, e.Call
@@ -55,6 +50,7 @@ func (c *Chain) admit(e *Entry, lane idset.Lane, batch *Batch, lagging []wire.Ch
 	if c.authorize(it, &e.Leg); !it.refused() && c.carriesDoubtedErrand(it) {
 		it.refusal = errandInDoubt
 	}
+	it.sender = c.senders.find(&it.signer)
 	if len(h.Legs) == 1 && c.cfg.Suspended {
 		it.refusal = wire.Reason{Cause: wire.Lagging}
 	}

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -16,14 +17,18 @@ import (
 // uses, statistics, and what the digest covers by itself. Any field that is not listed has to be the same.
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
-		"cfg", "ids", "keys", "uncovered", "itemHashes", "out", "call", "trialFuel", "outcomeBytes", "spare", "spareForecasts",
-		"hasher", "slabs", "predictor", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch",
+		"cfg", "ids", "keys", "uncovered", "sealer", "hashing", "out", "call", "trialFuel", "outcomeBytes", "spare", "spareForecasts",
+		"slabs", "predictor", "prefetchedTo", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch",
+		"items", "senders", "forecasts", // which comparable lists in no order
 	},
 	reflect.TypeFor[migration](): {"left"},
-	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed"},
+	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "prefetchedIn", "copiedIn", "room", "logHash", "narrowed", "legAt", "timerAt"},
+	reflect.TypeFor[sender]():    {"hash"},
+	reflect.TypeFor[calendar]():  {"spare"},
+	reflect.TypeFor[day]():       {"items"},
 	reflect.TypeFor[effect]():    {"values"},
 	reflect.TypeFor[touch]():     {"cell"},
-	reflect.TypeFor[cell]():      {"hash", "next", "final", "loaded", "loose"},
+	reflect.TypeFor[cell]():      {"hash", "final", "loaded", "size", "sized", "use", "loose"},
 }
 
 // CheckRestorable restores a chain from its snapshot, and names the first thing that the two know differently. A
@@ -36,8 +41,22 @@ func (c *Chain) CheckRestorable(final Store) error {
 	if err := errors.Join(restored.restackOn(final), c.restackOn(final)); err != nil {
 		return err
 	}
+	if err := c.checkKeptValues(final); err != nil {
+		return err
+	}
 	if path := differ(reflect.ValueOf(c.comparable()), reflect.ValueOf(restored.comparable())); path != "" {
 		return fmt.Errorf("slot %d: a restored chain differs in %s", c.slot, path)
+	}
+	return nil
+}
+
+// checkKeptValues compares what cells remember of final state with the store.
+func (c *Chain) checkKeptValues(final Store) error {
+	for k := range c.keys.cells.all() {
+		value, err := final.Read(k.key)
+		if err == nil && ((k.loaded && !bytes.Equal(k.final, value)) || (!k.loaded && k.sized && int(k.size) != len(value))) {
+			return fmt.Errorf("slot %d: the cell of %q is out of date", c.slot, k.key)
+		}
 	}
 	return nil
 }
@@ -46,53 +65,65 @@ type comparableChain struct {
 	chain        Chain
 	items        map[uint64]item
 	cells        map[string]cell
-	counterparts map[int]line
+	counterparts map[int]calendar
+	legs, timers []*item
+	senders      map[app.Account]sender
+	forecasts    map[string]forecasts
+	unused       []sender // those for reuse, and nobody, if they are not empty
 }
 
 // comparable leaves out the differences that mean nothing.
 func (c *Chain) comparable() comparableChain {
-	all := comparableChain{*c, map[uint64]item{}, map[string]cell{}, map[int]line{}}
-	all.chain.unforecast = lines[app.Account]{} // a leg that has missed its turn is only taken out when it is met
-	for signer, legs := range c.unforecast {
-		if legs = slices.DeleteFunc(slices.Clone(legs), func(e lineEntry) bool { return c.missedItsTurn(e.item) }); len(legs) > 0 {
-			all.chain.unforecast[signer] = legs
+	all := comparableChain{
+		chain: *c, items: map[uint64]item{}, cells: map[string]cell{}, counterparts: map[int]calendar{}, legs: c.legs.all(), timers: c.timers.all(),
+		senders: map[app.Account]sender{}, forecasts: map[string]forecasts{},
+	}
+	for s := range c.senders.all() {
+		copied := *s // a leg that has missed its turn is only taken out when it is met
+		copied.unforecast = slices.DeleteFunc(slices.Clone(s.unforecast), func(e lineEntry) bool { return c.missedItsTurn(e.item) })
+		all.senders[s.account] = copied
+	}
+	for _, s := range append(slices.Clone(c.senders.spare), &c.senders.nobody) {
+		if differ(reflect.ValueOf(*s), reflect.ValueOf(sender{account: s.account})) != "" {
+			all.unused = append(all.unused, *s)
 		}
 	}
+	for f := range c.forecasts.all() {
+		all.forecasts[string(f.sender.account[:])+f.key] = *f
+	}
 	all.chain.inTheWay = slices.DeleteFunc(slices.Clone(c.inTheWay), func(e lineEntry) bool { return c.turnToWithdraw(e.item) == 0 })
-	for _, it := range c.items {
+	for it := range c.items.all() {
 		copied := *it
 		copied.listed = it.listed && (it.forecasting != noForecast || !c.missedItsTurn(it))
 		all.items[it.position] = copied
 	}
-	for _, k := range c.keys.buckets {
-		for ; k != nil; k = k.next {
-			copied := *k
-			if len(k.holders) == 0 {
-				copied.mode = 0
-			}
-			if k.changers == 0 {
-				copied.top = nil
-			}
-			if k.held || k.users > 0 {
-				all.cells[k.key] = copied
-			}
+	for k := range c.keys.cells.all() {
+		copied := *k
+		if len(k.holders) == 0 {
+			copied.mode = 0
+		}
+		if k.changers == 0 {
+			copied.top = nil
+		}
+		if k.held || k.users > 0 {
+			all.cells[k.key] = copied
 		}
 	}
 	for chain, legs := range c.counterparts {
-		if len(legs) > 0 {
+		if legs.count > 0 {
 			all.counterparts[chain] = legs
 		}
 	}
 	return all
 }
 
-// differ returns the path to a difference, or nothing. Pointers to items are compared by position.
+// differ returns the path to a difference, or nothing. Pointers to items are compared by position, and those to senders by account.
 func differ(a, b reflect.Value) string {
 	switch a.Kind() {
 	case reflect.Pointer, reflect.Interface:
 		if a.IsNil() || b.IsNil() {
 			return differ(reflect.ValueOf(a.IsNil()), reflect.ValueOf(b.IsNil()))
-		} else if a.Type() == reflect.TypeFor[*item]() {
+		} else if a.Type() == reflect.TypeFor[*item]() || a.Type() == reflect.TypeFor[*sender]() {
 			return differ(a.Elem().Field(0), b.Elem().Field(0))
 		}
 		return differ(a.Elem(), b.Elem())
@@ -160,11 +191,11 @@ func (c *Chain) CheckRunsChangeNothing(final State) error {
 		return fmt.Sprint(run.result.Err, string(run.result.Value), run.fuel, run.blockedOn != nil, string(touches))
 	}
 	summary := func() string {
-		return fmt.Sprint(string(c.Snapshot()), c.Stats(), c.keys.count, len(c.keys.loose), c.keys.spare.count)
+		return fmt.Sprint(string(c.Snapshot()), c.Stats(), c.keys.cells.count, len(c.keys.loose), len(c.keys.spare.pool))
 	}
 	before, differing := summary(), atomic.Int32{}
 	var runs sync.WaitGroup
-	for _, it := range c.items {
+	for it := range c.items.all() {
 		for sees := range finalState + 1 {
 			alone := record(it, sees)
 			runs.Go(func() {

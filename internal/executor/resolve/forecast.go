@@ -20,8 +20,10 @@ type route struct {
 	decider wire.ChainID
 }
 
-// forecasts has the legs that stand aside and expect to use a key.
+// forecasts has one sender's legs that stand aside and expect to use a key.
 type forecasts struct {
+	sender      *sender
+	key         string
 	byMode      [Exclusive + 1]line
 	squeezable  line // those that count on it, and are not squeezed
 	takes, adds wideSum
@@ -77,8 +79,8 @@ const (
 
 // forecastBefore gives a forecast to each of its sender's earlier legs that stand aside, and reports whether any had to run.
 func (c *Chain) forecastBefore(it *item) (ran bool) {
-	for len(c.unforecast) > 0 && c.unforecast[it.signer].hasOlder(it) {
-		leg := c.unforecast[it.signer][0].item
+	for it.sender.unforecast.hasOlder(it) {
+		leg := it.sender.unforecast[0].item
 		c.unlist(leg)
 		if c.missedItsTurn(leg) {
 			continue
@@ -146,10 +148,10 @@ func useIn(forecast []touch, key string) touch {
 
 func (c *Chain) indexForecast(it *item) {
 	if it.forecasting == uncertain {
-		c.uncertain.add(it.kind(), it)
+		it.sender.uncertain[it.kind()].add(it)
 	}
 	if len(it.passed) > 0 {
-		c.passed.add(it.kind(), it)
+		it.sender.passed[it.kind()].add(it)
 	}
 }
 
@@ -167,7 +169,7 @@ func (c *Chain) relist(it *item) {
 func (c *Chain) list(it *item) {
 	it.listed = true
 	if it.forecasting == noForecast {
-		c.unforecast.add(it.signer, it)
+		it.sender.unforecast.add(it)
 	} else if c.takesHolds(it) {
 		c.routes.add(route{it.signer, it.decider}, it)
 	}
@@ -181,31 +183,44 @@ func (c *Chain) unlist(it *item) {
 	}
 	it.listed = false
 	if it.forecasting == noForecast {
-		c.unforecast.remove(it.signer, it)
+		it.sender.unforecast.remove(it)
 		return
 	}
-	c.routes.remove(route{it.signer, it.decider}, it)
+	if c.takesHolds(it) {
+		c.routes.remove(route{it.signer, it.decider}, it)
+	}
 	c.countForecast(it, -1)
-	for len(c.followers[it.position]) > 0 {
-		c.wake(c.followers[it.position][0].item)
+	for len(it.followers) > 0 {
+		c.wake(it.followers[0].item)
 	}
 }
 
+// forecastsOf returns those of a sender's legs for a touch's key, or nil.
+func (c *Chain) forecastsOf(s *sender, t *touch) *forecasts {
+	if s.keys == 0 {
+		return nil
+	}
+	return c.findForecasts(s, t.key, s.hash+c.keys.hashOf(t))
+}
+
+func (c *Chain) findForecasts(s *sender, key string, hash uint64) *forecasts {
+	f, at := c.forecasts.next(hash, hash)
+	for f != nil && (f.sender != s || f.key != key) {
+		f, at = c.forecasts.next(hash, at)
+	}
+	return f
+}
+
 func (c *Chain) countForecast(it *item, sign int64) {
-	if len(it.forecast) == 0 {
-		return
-	}
-	byKey := c.forecasts[it.signer]
-	if byKey == nil {
-		byKey = make(map[string]*forecasts, len(it.forecast))
-		c.forecasts[it.signer] = byKey
-	}
 	for i := range it.forecast {
-		t := &it.forecast[i]
-		f := byKey[t.key]
+		s, t := it.sender, &it.forecast[i]
+		hash := s.hash + c.keys.hashOf(t)
+		f := c.findForecasts(s, t.key, hash)
 		if f == nil {
 			f = c.spareForecasts.take()
-			byKey[t.key] = f
+			f.sender, f.key = s, t.key
+			c.forecasts.add(hash, f)
+			s.keys++
 		}
 		f.takes.add(-t.dip, sign)
 		f.adds.add(t.peak, sign)
@@ -220,33 +235,13 @@ func (c *Chain) countForecast(it *item, sign int64) {
 		}
 		f.byMode[t.mode].remove(it)
 		if len(f.byMode[Read])+len(f.byMode[Count])+len(f.byMode[Exclusive]) == 0 {
-			delete(byKey, t.key)
-			c.spareForecasts.put(f)
+			c.forecasts.remove(hash, f)
+			s.keys--
+			if f.sender, f.key = nil, ""; cap(f.byMode[Read])+cap(f.byMode[Count])+cap(f.byMode[Exclusive])+cap(f.squeezable) <= shortLine {
+				c.spareForecasts.put(f)
+			}
 		}
 	}
-	if len(byKey) == 0 {
-		delete(c.forecasts, it.signer)
-	}
-}
-
-// forecastPool keeps the lists of keys that no leg expects any more, with their room.
-type forecastPool []*forecasts
-
-func (p *forecastPool) put(f *forecasts) {
-	room := cap(f.byMode[Read]) + cap(f.byMode[Count]) + cap(f.byMode[Exclusive]) + cap(f.squeezable)
-	if len(*p) < maxSpare && room <= shortLine {
-		*p = append(*p, f)
-	}
-}
-
-func (p *forecastPool) take() *forecasts {
-	last := len(*p) - 1
-	if last < 0 {
-		return new(forecasts)
-	}
-	f := (*p)[last]
-	*p = (*p)[:last]
-	return f
 }
 
 // endForecast follows a leg's no, its end, or its last turn.
@@ -260,14 +255,13 @@ func (c *Chain) endForecast(it *item) {
 
 // asideBefore returns the latest of its sender's earlier legs that stand aside and that a run depends on, or nil.
 func (c *call) asideBefore(failed bool) (latest *item) {
-	if len(c.chain.forecasts) == 0 || !c.chain.heedsLegs(c.item) {
+	if c.chain.forecasts.count == 0 || !c.chain.heedsLegs(c.item) {
 		return nil
 	}
 	latest = cmp.Or(c.aheadOnRoute(), c.aheadInBook())
-	byKey := c.chain.forecasts[c.item.signer]
-	for i := 0; i < len(c.touches) && byKey != nil; i++ {
+	for i := 0; i < len(c.touches) && c.item.sender.keys > 0; i++ {
 		t := &c.touches[i]
-		f := byKey[t.key]
+		f := c.chain.forecastsOf(c.item.sender, t)
 		for mode := Read; f != nil && mode <= Exclusive; mode++ {
 			earlier := f.byMode[mode].before(c.item)
 			if len(earlier) == 0 || (latest != nil && earlier[len(earlier)-1].position <= latest.position) {
@@ -301,7 +295,7 @@ func (c *call) aheadInBook() *item {
 	if c.item.isLeg() || !c.chain.cfg.Contended || countsOnly(c.touches) {
 		return nil
 	}
-	earlier := c.chain.uncertain[kind{signer: c.item.signer, legs: true}].before(c.item)
+	earlier := c.item.sender.uncertain[ofLegs].before(c.item)
 	for _, e := range slices.Backward(earlier[max(len(earlier)-maxCompared, 0):]) {
 		if e.item.listed && !c.chain.holdsAnyKeyFor(e.item) { // a bundle between hot books is too slow to wait for
 			return e.item
@@ -350,7 +344,7 @@ func (c *call) countingBefore(f *forecasts) (earlier line, few bool) {
 
 // followsUncertain reports whether an earlier leg will change a counter by an amount that is not known before its turn.
 func (c *call) followsUncertain(f *forecasts) bool {
-	if !c.chain.uncertain[kind{signer: c.item.signer, legs: true}].hasOlder(c.item) {
+	if !c.item.sender.uncertain[ofLegs].hasOlder(c.item) {
 		return false
 	}
 	earlier := f.byMode[Count].before(c.item)
@@ -360,7 +354,7 @@ func (c *call) followsUncertain(f *forecasts) bool {
 // marginBesideForecasts is marginOf, less the room that the sender's earlier legs which stand aside expect to need. The
 // calls in its line have to fit in the rest, even if this one may pass those legs.
 func (c *call) marginBesideForecasts(t *touch) margin {
-	m, f := c.marginOf(t), c.chain.forecasts[c.item.signer][t.key]
+	m, f := c.marginOf(t), c.chain.forecastsOf(c.item.sender, t)
 	if f == nil || t.mode != Count {
 		return m
 	}

@@ -2,7 +2,6 @@ package resolve
 
 import (
 	"cmp"
-	"slices"
 
 	"harborline.example/harborline/internal/protocol/quirk"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -30,8 +29,8 @@ func (c *Chain) dropVerdicts() {
 	if len(c.unconfirmed) > 0 {
 		c.rollBack()
 	}
-	for _, e := range slices.Clone(c.legs) {
-		if it := e.item; it.stage != voted || !it.shared || len(it.effect.touches) > 0 {
+	for _, it := range c.legs.all() {
+		if it.stage != voted || !it.shared || len(it.effect.touches) > 0 {
 			c.endForecast(it)
 			if it.stage == voted {
 				c.releaseHolds(it, false)

@@ -49,7 +49,7 @@ func (c *Chain) lapseMustWait(it *item) bool {
 		return false
 	}
 	word := errand.Word(app.ErrandEndedBy(it.args))
-	return slices.ContainsFunc(c.legs, func(e lineEntry) bool {
-		return slices.ContainsFunc(e.item.messages, func(m wire.LegMessage) bool { return bytes.Equal(m.Data, word) })
+	return c.legs.contains(func(leg *item) bool {
+		return slices.ContainsFunc(leg.messages, func(m wire.LegMessage) bool { return bytes.Equal(m.Data, word) })
 	})
 }

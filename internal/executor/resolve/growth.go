@@ -59,11 +59,13 @@ func (c *Chain) boundGrowth() {
 	}
 }
 
-func stateBytes(key string, value []byte) int64 {
-	if len(value) == 0 {
+func stateBytes(key string, value []byte) int64 { return storedBytes(key, len(value)) }
+
+func storedBytes(key string, valueBytes int) int64 {
+	if valueBytes == 0 {
 		return 0
 	}
-	return int64(len(key) + len(value) + wire.StateBytesPerKey)
+	return int64(len(key) + valueBytes + wire.StateBytesPerKey)
 }
 
 // overfills reports whether a run would grow the state past its limit. Effects that are not final yet are not counted,

@@ -36,7 +36,7 @@ func (c *Chain) beginGuessing(final Store, batches []Batch) {
 	if c.guessing.speculator = nil; !ok {
 		return
 	}
-	count := len(c.ready)
+	count := len(c.ready.all())
 	for i := range batches {
 		count += len(batches[i].Entries)
 	}
@@ -44,10 +44,12 @@ func (c *Chain) beginGuessing(final Store, batches []Batch) {
 	if g.speculator = store.Speculator(); !g.speculator.Wants(count) || c.migration.active() || c.cfg.Suspended {
 		return
 	}
-	calls, ready := make([]speculate.Call, 0, count), c.ready
+	calls, woken := make([]speculate.Call, 0, count), c.ready.all()
 	addReady := func(until phase) {
-		for ; len(ready) > 0 && ready[0].due <= until; ready = ready[1:] {
-			calls, g.turns = append(calls, c.itemToGuess(ready[0].item)), append(g.turns, ready[0].item.position)
+		for ; len(woken) > 0 && woken[len(woken)-1].phase <= until; woken = woken[:len(woken)-1] {
+			if it := woken[len(woken)-1].item; it.stage == ready {
+				calls, g.turns = append(calls, c.itemToGuess(it)), append(g.turns, it.position)
+			}
 		}
 	}
 	g.turns, g.turn = g.turns[:0], 0

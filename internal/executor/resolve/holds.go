@@ -48,7 +48,7 @@ func (c *Chain) tidy(k *cell) {
 
 func (c *Chain) takeHolds(it *item) {
 	if it.mayStray() && !it.passedAsHolder {
-		c.straying.add(it.signer, it)
+		it.sender.straying.add(it)
 	}
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
@@ -63,7 +63,7 @@ func (c *Chain) takeHolds(it *item) {
 }
 
 func (c *Chain) dropHolds(it *item) {
-	c.straying.remove(it.signer, it)
+	it.sender.straying.remove(it)
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		t.cell.holders.remove(it)
@@ -90,7 +90,7 @@ type Hold struct {
 
 // Holds lists the keys that an open leg holds, in the order that it touched them.
 func (c *Chain) Holds(id wire.ID) (holds []Hold) {
-	if it := c.items[id]; it != nil && it.stage == voted {
+	if it := c.item(&id); it != nil && it.stage == voted {
 		for _, t := range it.effect.touches {
 			holds = append(holds, Hold{t.key, t.mode})
 		}

@@ -76,18 +76,25 @@ type item struct {
 	forecasting    certainty
 
 	// Nothing below is part of the chain's state.
-	call        app.Runnable
-	announcedIn wire.Slot // only to tell whether that was in this slot
-	doubted     wire.Time // of a lapse: as app.Invocation has it, set before each run
-	phase       phase     // while it is ready
-	room        room
-	kept        bool // it has outlived its first try, and is in Chain.items
-	listed      bool // it is in Chain.unforecast, or its forecast in Chain.forecasts
-	narrowed    bool // its forecast is within its present claims, so to narrow it again would change nothing
-	dirty       bool
-	size        int      // its part of Chain.backlogBytes
-	large       int      // and of Chain.largeBytes
-	logHash     sig.Hash // of what the log said, once it is needed
+	call         app.Runnable
+	sender       *sender
+	leader       *item     // the call that it waits behind, until that has ended
+	followers    line      // the calls that wait behind it
+	legAt        uint32    // in Chain.legs
+	timerAt      uint32    // in Chain.timers
+	announcedIn  wire.Slot // only to tell whether that was in this slot
+	copiedIn     wire.Slot // for the sealer
+	prefetchedIn wire.Slot
+	doubted      wire.Time // of a lapse: as app.Invocation has it, set before each run
+	phase        phase     // while it is ready
+	room         room
+	kept         bool // it has outlived its first try, and is in Chain.items
+	listed       bool // it is among its sender's unforecast legs, or its forecast is in Chain.forecasts
+	narrowed     bool // its forecast is within its present claims, so to narrow it again would change nothing
+	dirty        bool
+	size         int       // its part of Chain.backlogBytes
+	large        int       // and of Chain.largeBytes
+	logHash      *sig.Hash // of what the log said, once it is needed
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }
@@ -154,20 +161,10 @@ type room struct {
 	messages []wire.LegMessage
 }
 
-func (c *Chain) newItem() *item {
-	last := len(c.spare) - 1
-	if last < 0 {
-		return new(item)
-	}
-	it := c.spare[last]
-	c.spare = c.spare[:last]
-	return it
-}
-
 // recycle keeps a finished item for reuse.
 func (c *Chain) recycle(it *item) {
 	if it.empty() {
-		c.addSpare(it)
+		c.spare.put(it)
 	}
 }
 
@@ -175,18 +172,12 @@ func (c *Chain) recycle(it *item) {
 func (it *item) empty() bool {
 	const maxBytes, maxTouches = 1024, 16
 	touches := it.effect.touches
-	if cap(it.room.bytes) > maxBytes || cap(touches) > maxTouches {
+	if cap(it.room.bytes) > maxBytes || cap(touches) > maxTouches || cap(it.followers) > maxTouches {
 		return false
 	}
 	clear(touches)
-	*it = item{room: it.room, effect: effect{touches: touches[:0]}}
+	*it = item{room: it.room, effect: effect{touches: touches[:0]}, followers: it.followers}
 	return true
-}
-
-func (c *Chain) addSpare(it *item) {
-	if len(c.spare) < maxSpare {
-		c.spare = append(c.spare, it)
-	}
 }
 
 func (it *item) measure() int {
@@ -199,97 +190,4 @@ func (it *item) measure() int {
 		size += perTouch + len(it.effect.touches[i].key) + len(it.effect.touches[i].value)
 	}
 	return size
-}
-
-// line is a set of items in order of position, or of due slot or phase and then position. Items mostly join
-// at the back and leave near the front, where both are cheap.
-type line []lineEntry
-
-type lineEntry struct {
-	due      wire.Slot
-	position uint64
-	item     *item
-}
-
-func (e *lineEntry) before(due wire.Slot, position uint64) bool {
-	return e.due < due || (e.due == due && e.position < position)
-}
-
-func (l line) find(due wire.Slot, it *item) (int, bool) {
-	low, high := 0, len(l)
-	if high == 0 || l[high-1].before(due, it.position) {
-		return high, false
-	}
-	if l[0].item == it {
-		return 0, l[0].due == due
-	}
-	for low < high {
-		if middle := (low + high) / 2; l[middle].before(due, it.position) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, l[low].item == it && l[low].due == due
-}
-
-func (l *line) add(it *item)    { l.addAt(0, it) }
-func (l *line) remove(it *item) { l.removeAt(0, it) }
-
-func (l *line) addAt(due wire.Slot, it *item) {
-	at, _ := l.find(due, it)
-	*l = slices.Insert(*l, at, lineEntry{due, it.position, it})
-}
-
-// shortLine is how many entries are moved up rather than giving away the room before them.
-const shortLine = 32
-
-func (l *line) removeAt(due wire.Slot, it *item) {
-	at, found := l.find(due, it)
-	switch entries := *l; {
-	case !found:
-	case len(entries)-at <= max(at, shortLine):
-		*l = slices.Delete(entries, at, at+1)
-	default:
-		copy(entries[1:], entries[:at])
-		entries[0] = lineEntry{}
-		*l = entries[1:]
-	}
-}
-
-// before returns the entries that are older than an item.
-func (l line) before(it *item) line {
-	at, _ := l.find(0, it)
-	return l[:at]
-}
-
-// after returns the entries that are younger than an item.
-func (l line) after(it *item) line {
-	at, found := l.find(0, it)
-	if found {
-		at++
-	}
-	return l[at:]
-}
-
-func (l line) hasOlder(it *item) bool   { return len(l) > 0 && l[0].position < it.position }
-func (l line) hasYounger(it *item) bool { return len(l) > 0 && l[len(l)-1].position > it.position }
-
-// lines has a line for each K that has any item.
-type lines[K comparable] map[K]line
-
-func (m lines[K]) add(key K, it *item) {
-	l := m[key]
-	l.add(it)
-	m[key] = l
-}
-
-func (m lines[K]) remove(key K, it *item) {
-	l := m[key]
-	l.remove(it)
-	if len(l) == 0 {
-		delete(m, key)
-	} else {
-		m[key] = l
-	}
 }

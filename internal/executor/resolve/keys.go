@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/slab"
 )
 
 const (
@@ -20,17 +21,18 @@ const (
 type cell struct {
 	key  string
 	hash uint64
-	next *cell // in its bucket, or among the spare
 
-	final    []byte // the key's final value, if loaded
-	loaded   bool
-	written  bool // in this slot
-	loose    bool // it is in keyTable.loose
-	held     bool // it has a holder or a waiter, and is counted in Chain.heldKeys
-	supposed bool // a trial has given it a value
-	linked   bool // it is in the table, and not only in a run's record
+	final         []byte // the key's final value, if loaded
+	size          uint32 // its length, if it is sized and not loaded
+	loaded, sized bool
+	written       bool // in this slot
+	loose         bool // it is in keyTable.loose
+	held          bool // it has a holder or a waiter, and is counted in Chain.heldKeys
+	supposed      bool // a trial has given it a value
+	linked        bool // it is in the table, and not only in a run's record
 
 	stacking
+	use use // stands for the key, or is 0 until that is needed
 	hold
 	value []byte // if supposed: the key's in the scene that a leg is running in
 }
@@ -39,29 +41,34 @@ type cell struct {
 type keyTable struct {
 	base    State
 	seed    maphash.Seed // against chosen collisions; no result depends on it
-	buckets []*cell
-	count   int
+	cells   index[cell]
 	written []*cell   // in the order that they were first written
 	loose   []*cell   // those that may have to be unloaded or dropped
 	spare   *cellPool // takes those that are dropped
 
+	counters    slab.Of[byte]
 	rescheduled []rescheduling
 	stateBytes  int64 // of final state with this slot's writes, as its limit counts them
 }
 
 func newKeyTable(spare *cellPool) keyTable {
-	return keyTable{seed: maphash.MakeSeed(), buckets: make([]*cell, 32), spare: spare}
+	return keyTable{seed: maphash.MakeSeed(), cells: newIndex[cell](), spare: spare}
 }
 
 func (t *keyTable) hash(key string) uint64 { return maphash.String(t.seed, key) }
 
-func (t *keyTable) bucket(hash uint64) **cell { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
+func (t *keyTable) hashOf(use *touch) uint64 {
+	if use.cell != nil {
+		return use.cell.hash
+	}
+	return t.hash(use.key)
+}
 
 // find returns a key's cell, or nil. It changes nothing.
 func (t *keyTable) find(key string, hash uint64) *cell {
-	k := *t.bucket(hash)
-	for k != nil && (k.hash != hash || k.key != key) {
-		k = k.next
+	k, at := t.cells.next(hash, hash)
+	for k != nil && k.key != key {
+		k, at = t.cells.next(hash, at)
 	}
 	return k
 }
@@ -79,30 +86,9 @@ func (t *keyTable) get(key string) *cell {
 
 // add takes the cell of a key that has none.
 func (t *keyTable) add(k *cell) {
-	t.count++
-	if 4*t.count > len(t.buckets) {
-		t.grow()
-	}
 	k.linked = true
-	t.link(k)
+	t.cells.add(k.hash, k)
 	t.loosen(k)
-}
-
-func (t *keyTable) link(k *cell) {
-	bucket := t.bucket(k.hash)
-	k.next, *bucket = *bucket, k
-}
-
-func (t *keyTable) grow() {
-	old := t.buckets
-	t.buckets = make([]*cell, 2*len(old))
-	for _, k := range old {
-		for k != nil {
-			next := k.next
-			t.link(k)
-			k = next
-		}
-	}
 }
 
 // loosen has the next sweep look at a cell.
@@ -133,10 +119,14 @@ func (t *keyTable) keepLoaded(k *cell, final []byte) {
 }
 
 func (t *keyTable) write(k *cell, value []byte) {
-	t.stateBytes += stateBytes(k.key, value) - stateBytes(k.key, t.read(k))
 	if app.IsAppointmentKey(k.key) {
-		t.rescheduled = append(t.rescheduled, rescheduling{k.key, k.final, value})
+		t.rescheduled = append(t.rescheduled, rescheduling{k.key, t.read(k), value})
 	}
+	before := int(k.size)
+	if k.loaded || !k.sized {
+		before = len(t.read(k))
+	}
+	t.stateBytes += storedBytes(k.key, len(value)) - storedBytes(k.key, before)
 	k.final, k.loaded = value, true
 	if !k.written {
 		k.written, t.written = true, append(t.written, k)
@@ -158,49 +148,35 @@ func (t *keyTable) flush() (writes []Write) {
 	return writes
 }
 
-// sweep forgets the values that were read, and drops the cells that nothing needs. No call may be running.
+// sweep drops the cells that nothing needs. The others forget their final values, which may be the store's bytes, and which no limit
+// counts. They keep all that a commit asks of the store: the size, and a copy of a counter. No call may be running.
 func (t *keyTable) sweep() {
-	for _, k := range t.loose {
-		k.loose = false
-		if k.written {
-			continue
+	for i, k := range t.loose {
+		if i%prefetchEntries == 0 && len(t.loose) >= coldCells {
+			t.prefetchDrops(t.loose[i:min(i+prefetchEntries, len(t.loose))])
 		}
-		k.final, k.loaded = nil, false
-		if !k.held && k.users == 0 {
-			t.drop(k)
+		switch k.loose = false; {
+		case k.written:
+		case !k.held && k.users == 0:
+			k.final, k.loaded, k.sized = nil, false, false
+			t.cells.remove(k.hash, k)
+			t.spare.put(k)
+		case !k.loaded:
+		case len(k.final) <= app.CounterBytes:
+			k.final = t.counters.Clone(k.final)
+		default:
+			k.final, k.loaded, k.sized, k.size = nil, false, true, uint32(len(k.final))
 		}
 	}
 	clear(t.loose)
 	t.loose = t.loose[:0]
 }
 
-func (t *keyTable) drop(k *cell) {
-	link := t.bucket(k.hash)
-	for *link != k {
-		link = &(*link).next
-	}
-	*link, t.count = k.next, t.count-1
-	t.spare.put(k)
-}
-
 // cellPool keeps cells for reuse.
-type cellPool struct {
-	first *cell
-	count int
-}
-
-func (p *cellPool) put(k *cell) {
-	if p.count < maxSpare {
-		k.next, p.first, p.count = p.first, k, p.count+1
-	}
-}
+type cellPool struct{ pool[cell] }
 
 func (p *cellPool) take(key string, hash uint64) *cell {
-	k := p.first
-	if k == nil {
-		return &cell{key: key, hash: hash}
-	}
-	p.first, p.count = k.next, p.count-1
-	k.key, k.hash, k.linked = key, hash, false
+	k := p.pool.take()
+	k.key, k.hash, k.use, k.linked = key, hash, 0, false
 	return k
 }

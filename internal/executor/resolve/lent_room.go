@@ -12,8 +12,8 @@ import (
 // borrowRoom counts an effect against the earlier calls that need the same room. Past maxCompared of them, it marks the rest as
 // squeezed, which happens to each only once.
 func (c *Chain) borrowRoom(it *item, e *effect) {
-	waiting, byKey := slices.Clone(c.squeezable[it.signer].before(it)), c.forecasts[it.signer]
-	if (len(waiting) == 0 && byKey == nil) || c.quirks().UncountedLoans {
+	waiting := slices.Clone(it.sender.squeezable.before(it))
+	if (len(waiting) == 0 && it.sender.keys == 0) || c.quirks().UncountedLoans {
 		return
 	}
 	lenders := 0
@@ -30,7 +30,7 @@ func (c *Chain) borrowRoom(it *item, e *effect) {
 		if t.delta == 0 {
 			continue
 		}
-		if f := byKey[t.key]; f != nil && ((t.delta < 0 && f.takes.any()) || (t.delta > 0 && f.adds.any())) {
+		if f := c.forecastsOf(it.sender, t); f != nil && ((t.delta < 0 && f.takes.any()) || (t.delta > 0 && f.adds.any())) {
 			for _, earlier := range slices.Backward(slices.Clone(f.squeezable.before(it))) {
 				borrow(earlier.item, t.delta)
 			}

@@ -76,19 +76,19 @@ func (c *Chain) busy(limit Limit) wire.Reason {
 // admissionRefusal says why a new leg may not stay, or is zero.
 func (c *Chain) admissionRefusal(it *item) wire.Reason {
 	switch {
-	case c.reached(OpenLegs, len(c.legs)-c.refusedLegs):
+	case c.reached(OpenLegs, c.legs.count-c.refusedLegs):
 		return c.busy(OpenLegs)
 	case c.reached(BacklogBytes, c.backlogBytes):
 		return c.busy(BacklogBytes)
 	case c.tooLarge(it, 0):
 		return c.busy(LargeCallBytes)
 	}
-	overdue := c.cfg.Limits[OverdueLegs]
+	grace := c.cfg.Params.ReportAge / 2
 	for _, chain := range it.chains {
-		switch legs := *c.counterpart(chain); {
-		case c.reached(LegsPerCounterpart, len(legs)):
+		switch legs := c.counterpart(chain); {
+		case c.reached(LegsPerCounterpart, legs.count):
 			return c.busy(LegsPerCounterpart)
-		case len(legs) >= overdue && legs[overdue-1].item.place.Slot+c.cfg.Params.ReportAge/2 <= c.slot:
+		case c.slot >= grace && c.reached(OverdueLegs, legs.countUpTo(c.slot-grace)):
 			return c.busy(OverdueLegs)
 		}
 	}

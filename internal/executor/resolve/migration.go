@@ -105,9 +105,9 @@ func (c *Chain) migrate() error {
 		c.keys.write(c.keys.get(migrationTimeKey), nil)
 	}
 	*m = migration{}
-	for _, e := range slices.Clone(c.timers) {
-		if e.item.stage == deferred {
-			c.wake(e.item)
+	for _, it := range c.timers.all() {
+		if it.stage == deferred {
+			c.wake(it)
 		}
 	}
 	return nil
@@ -168,8 +168,8 @@ func (c *Chain) migrator() (app.Machine, error) {
 
 // mayStillCommit reports whether any call has run and may yet take effect.
 func (c *Chain) mayStillCommit() bool {
-	return len(c.stack) > 0 || slices.ContainsFunc(c.legs, func(e lineEntry) bool {
-		return e.item.stage == voted && e.item.effect.reason.Cause == wire.Committed
+	return len(c.stack) > 0 || c.legs.contains(func(it *item) bool {
+		return it.stage == voted && it.effect.reason.Cause == wire.Committed
 	})
 }
 

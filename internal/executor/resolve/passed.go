@@ -5,7 +5,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -21,13 +20,21 @@ var strayed = wire.Reason{
 // maxPassed bounds a leg's list, and what a run is compared with. Past it, any key outside the forecast counts as used.
 const maxPassed = 1024
 
-// kind is one sender's legs, or its transactions. Each has its own lists, since not every call counts against a leg.
-type kind struct {
-	signer app.Account
-	legs   bool
-}
+// kind is a sender's transactions, or its legs. Each has its own lists, since not every call counts against a leg.
+type kind uint8
 
-func (it *item) kind() kind { return kind{it.signer, it.isLeg()} }
+const (
+	ofTransactions kind = iota
+	ofLegs
+	kinds
+)
+
+func (it *item) kind() kind {
+	if it.isLeg() {
+		return ofLegs
+	}
+	return ofTransactions
+}
 
 // use stands for a key and a mode. Two keys that share one can only abort a bundle of their own sender.
 type use uint32
@@ -40,9 +47,20 @@ func useOf(key string, mode Mode) use {
 	return use(crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(key), len(key)))<<2) | use(mode)
 }
 
+// use is useOf, for which a cell spares a hot key its checksum.
+func (t *touch) use() use {
+	k := t.cell
+	if k == nil {
+		return useOf(t.key, t.mode)
+	} else if k.use == 0 {
+		k.use = useOf(t.key, 0)
+	}
+	return k.use | use(t.mode)
+}
+
 func (c *Chain) notePassed(it *item, u use) {
 	if len(it.passed) == 0 {
-		c.passed.add(it.kind(), it)
+		it.sender.passed[it.kind()].add(it)
 	}
 	if at, found := slices.BinarySearch(it.passed, u); !found && len(it.passed) <= maxPassed {
 		it.passed = slices.Insert(it.passed, at, u)
@@ -99,7 +117,7 @@ func (c *Chain) noteLack(it *item, k *cell) {
 // uncertainBefore returns the latest uncertain call of a kind before an item, or nil. It marks that call as changed, since the
 // caller adds to its list.
 func (c *Chain) uncertainBefore(it *item, of kind) *item {
-	earlier := c.uncertain[of].before(it)
+	earlier := it.sender.uncertain[of].before(it)
 	if len(earlier) == 0 {
 		return nil
 	}
@@ -111,17 +129,14 @@ func (c *Chain) uncertainBefore(it *item, of kind) *item {
 // passForecasts adds the keys of an effect to the lists of its sender's earlier calls. The effect is stacked or committed, or
 // has the reads of a run that failed.
 func (c *Chain) passForecasts(it *item, e *effect) {
-	if len(c.uncertain) == 0 {
-		return
-	}
 	pass := func(earlier *item) {
 		for i := 0; earlier != nil && i < len(e.touches); i++ {
-			c.notePassed(earlier, useOf(e.touches[i].key, e.touches[i].mode))
+			c.notePassed(earlier, e.touches[i].use())
 		}
 	}
-	pass(c.uncertainBefore(it, kind{signer: it.signer}))
+	pass(c.uncertainBefore(it, ofTransactions))
 	if c.heedsLegs(it) {
-		pass(c.uncertainBefore(it, kind{signer: it.signer, legs: true}))
+		pass(c.uncertainBefore(it, ofLegs))
 	}
 }
 
@@ -133,8 +148,8 @@ func (c *Chain) handOnPassed(it *item) {
 		}
 	}
 	it.passed = nil
-	c.passed.remove(it.kind(), it)
-	c.uncertain.remove(it.kind(), it)
+	it.sender.passed[it.kind()].remove(it)
+	it.sender.uncertain[it.kind()].remove(it)
 }
 
 // squeeze follows a run that succeeds. A later call that went ahead left only as much room in each counter as the earlier calls had
@@ -147,7 +162,7 @@ func (c *Chain) squeeze(it *item, touches []touch) {
 		if forecast := it.expects(t.key); t.mode != Count || (t.dip >= forecast.dip && t.peak <= forecast.peak) {
 			continue
 		}
-		for f := c.forecasts[it.signer][t.key]; f != nil && f.squeezable.hasYounger(it); {
+		for f := c.forecastsOf(it.sender, t); f != nil && f.squeezable.hasYounger(it); {
 			c.markSqueezed(f.squeezable[len(f.squeezable)-1].item)
 		}
 		if exceeded == nil {
@@ -164,7 +179,7 @@ func (c *Chain) squeeze(it *item, touches []touch) {
 func (c *Chain) squeezeLine(it *item, keys map[string]bool) {
 	var squeezed []*item
 	compared := 0
-	for _, e := range c.squeezable[it.signer].after(it) {
+	for _, e := range it.sender.squeezable.after(it) {
 		claims := e.item.effect.touches
 		compared += max(len(claims), 1)
 		if compared > maxPassed || e.item.scope == claimsAll || slices.ContainsFunc(claims, func(t touch) bool {
@@ -202,9 +217,9 @@ func (c *Chain) markSqueezed(it *item) {
 	c.counts.Compared++
 	it.squeezed = true
 	c.markDirty(it)
-	c.squeezable.remove(it.signer, it)
+	it.sender.squeezable.remove(it)
 	for i := 0; it.listed && i < len(it.forecast); i++ {
-		c.forecasts[it.signer][it.forecast[i].key].squeezable.remove(it)
+		c.forecastsOf(it.sender, &it.forecast[i]).squeezable.remove(it)
 	}
 }
 
@@ -230,8 +245,8 @@ func (c *call) meetsLaterCall(failed bool) bool {
 	if it.forecasting == noForecast || (it.forecasting == certain && failed && !upgraded) {
 		return false
 	}
-	legs := c.chain.passed[it.kind()]
-	at, _ := legs.find(0, it)
+	legs := it.sender.passed[it.kind()]
+	at, _ := legs.find(it)
 	if it.forecasting != certain && at == len(legs) { // no later call has used anything
 		return false
 	}

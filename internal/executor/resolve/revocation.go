@@ -157,7 +157,7 @@ func (c *Chain) outlasted(it *item) bool {
 	r := &c.revocations
 	if len(it.revoked) > 0 && r.bound == nil {
 		r.bound = map[grantee][]*item{}
-		for _, other := range c.items { // their order does not matter
+		for other := range c.items.all() { // their order does not matter
 			r.note(other)
 		}
 	}
@@ -187,10 +187,10 @@ func (c *Chain) outwaitsHolders(it *item) bool {
 // mustGetInLine marks a key's oldest revocation, which no flood of waiting calls may crowd out. Each waits for an open call of its
 // account, so the limits on those bound them.
 func (c *Chain) mustGetInLine(it *item) bool {
-	return len(it.revoked) > 0 && len(it.args) <= lightBytes && len(c.senders[it.signer]) == 0
+	return len(it.revoked) > 0 && len(it.args) <= lightBytes && len(it.sender.waiting) == 0
 }
 
 // mustGetInQueue marks a key's oldest change, for which other keys' changes cannot fill the queue at their account's entry.
 func (c *Chain) mustGetInQueue(it *item) bool {
-	return it.changesKeys() && !c.senders[it.signer].hasOlder(it) && !c.quirks().UnrankedChanges
+	return it.changesKeys() && !it.sender.waiting.hasOlder(it) && !c.quirks().UnrankedChanges
 }

@@ -116,10 +116,11 @@ func (c *Chain) dueAt(k *cell) (a app.Appointment, due bool) {
 
 func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 	c.position++
-	it := c.newItem()
+	it := c.spare.take()
 	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: wire.ScheduledBatch}, a.Method, a.Args
 	it.id = wire.ScheduledID(c.cfg.Chain, c.slot, number)
 	it.signer = a.By.Signer(it.id) // so each stands in a line of its own
+	it.sender = c.senders.find(&it.signer)
 	if c.try(it); !it.kept {
 		c.recycle(it)
 	}

@@ -130,11 +130,11 @@ func (c *call) usedOnlyCounters() bool {
 // waitForSender sets an item aside if it depends on an earlier waiting call of its sender, or refuses it. It reports
 // whether it did either.
 func (c *Chain) waitForSender(it *item) bool {
-	waiting := c.senders[it.signer]
+	waiting := it.sender.waiting
 	if !waiting.hasOlder(it) {
 		return false
 	}
-	at, _ := waiting.find(0, it)
+	at, _ := waiting.find(it)
 	latest := waiting[at-1].item
 	putOff := latest.scope != claimsCounters && c.mayPutOffClaims(it)
 	if !putOff && c.heedsLegs(it) {
@@ -166,7 +166,7 @@ func (c *Chain) passInLine(earlier line) {
 	for _, e := range earlier {
 		if !e.item.passedInLine {
 			if !e.item.squeezed && !e.item.isSqueezable() {
-				c.squeezable.add(e.item.signer, e.item)
+				e.item.sender.squeezable.add(e.item)
 			}
 			e.item.passedInLine = true
 			c.markDirty(e.item)
@@ -190,10 +190,19 @@ func (c *Chain) waitBehind(it, earlier *item) {
 }
 
 func (c *Chain) stayBehind(it, earlier *item) {
-	it.after = earlier.position
-	c.followers.add(it.after, it)
+	it.after, it.leader = earlier.position, earlier
+	earlier.followers.add(it)
 	c.noteInTheWay(earlier)
 	c.limitWait(it, c.longestWait(it))
+}
+
+// dropFollowers ends an item. The calls that are still behind it wait for their sender's line to move.
+func (it *item) dropFollowers() {
+	for _, e := range it.followers {
+		e.item.leader = nil
+	}
+	clear(it.followers)
+	it.followers = it.followers[:0]
 }
 
 // dependency returns the latest of some waiting calls that the call just rehearsed must not pass, or nil.
@@ -263,9 +272,9 @@ func (m *margin) spend(own, claim *touch) {
 func (c *Chain) joinLine(it *item) {
 	it.inLine = true
 	c.waiting++
-	c.senders.add(it.signer, it)
+	it.sender.waiting.add(it)
 	if it.isSqueezable() {
-		c.squeezable.add(it.signer, it)
+		it.sender.squeezable.add(it)
 	}
 }
 
@@ -276,13 +285,13 @@ func (c *Chain) leaveLine(it *item) {
 	}
 	it.inLine = false
 	c.waiting--
-	c.senders.remove(it.signer, it)
-	c.squeezable.remove(it.signer, it)
-	rest := c.senders[it.signer]
+	it.sender.waiting.remove(it)
+	it.sender.squeezable.remove(it)
+	rest := it.sender.waiting
 	if len(rest) > 0 && rest[0].item.stage == behind {
 		c.wake(rest[0].item)
 	}
-	at, _ := rest.find(0, it)
+	at, _ := rest.find(it)
 	for _, e := range rest[at:min(at+maxCompared, len(rest))] {
 		if e.item.stage == behind && e.item.after == it.position {
 			c.wake(e.item)

@@ -70,7 +70,7 @@ func (c *Chain) passEarlierCalls(it *item, e *effect) {
 // passHolders marks the sender's earlier holders that could stray as passed, after which they may never run on other keys. That
 // would abort too many bundles for a call that only counts, so such a call just has the latest of those holders watched.
 func (c *Chain) passHolders(it *item, e *effect) {
-	if len(c.straying) == 0 {
+	if len(it.sender.straying) == 0 {
 		return
 	}
 	watched := 0
@@ -78,15 +78,15 @@ func (c *Chain) passHolders(it *item, e *effect) {
 		if !c.heedsLegs(it) {
 			return
 		}
-		holders := c.straying[it.signer].before(it)
+		holders := it.sender.straying.before(it)
 		watched = min(len(holders), maxCompared)
 		for _, holder := range holders[len(holders)-watched:] {
 			c.watchStrays(holder.item)
 		}
 	}
-	for len(c.straying[it.signer].before(it)) > watched {
-		earlier := c.straying[it.signer][0].item
-		c.straying.remove(it.signer, earlier)
+	for len(it.sender.straying.before(it)) > watched {
+		earlier := it.sender.straying[0].item
+		it.sender.straying.remove(earlier)
 		earlier.passedAsHolder = true
 		c.markDirty(earlier)
 	}

@@ -32,15 +32,15 @@ func byPosition(a, b *item) int { return cmp.Compare(a.position, b.position) }
 // Snapshot encodes the chain, but for its remembered ids. Its cost follows the unresolved work.
 func (c *Chain) Snapshot() []byte {
 	const itemBytes = 256 // besides those that the backlog counts
-	return codec.Append(make([]byte, 0, c.backlogBytes+itemBytes*len(c.items)), &snapshot{
+	return codec.Append(make([]byte, 0, c.backlogBytes+itemBytes*c.items.count), &snapshot{
 		c.progress, c.growth, c.migration, c.Unconfirmed(), c.itemsInOrder(), c.closed, c.gas, c.alarm,
 	})
 }
 
 // itemsInOrder sorts by copies of the positions, since thousands of items fit in no cache.
 func (c *Chain) itemsInOrder() []*item {
-	all := make(line, 0, len(c.items))
-	for _, it := range c.items {
+	all := make(line, 0, c.items.count)
+	for it := range c.items.all() {
 		all = append(all, lineEntry{position: it.position, item: it})
 	}
 	slices.SortFunc(all, func(a, b lineEntry) int { return cmp.Compare(a.position, b.position) })
@@ -80,8 +80,14 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 		c.index(it)
 	}
 	for _, it := range s.items { // once all holders are known
-		if it.stage == blocked || it.stage == yielding {
+		switch it.stage {
+		case blocked, yielding:
 			c.joinWaiters(it)
+		case behind:
+			if at, open := slices.BinarySearchFunc(s.items, &item{position: it.after}, byPosition); open {
+				it.leader = s.items[at]
+				it.leader.followers.add(it)
+			}
 		}
 	}
 	slices.SortFunc(c.stack, func(a, b *item) int { return cmp.Compare(a.stackedAt, b.stackedAt) })
@@ -89,8 +95,9 @@ func (s *snapshot) restore(cfg Config, slot wire.Slot, ids *idset.Set) (*Chain, 
 	return c, nil
 }
 
-// index enters a restored item wherever its stage has it, but among a key's waiters.
+// index enters a restored item wherever its stage has it, but among a key's waiters and a call's followers.
 func (c *Chain) index(it *item) {
+	it.sender = c.senders.find(&it.signer)
 	c.keep(it, it.stage)
 	c.indexRevoked(it, lines[grantee].add)
 	for i := range it.effect.touches {
@@ -112,10 +119,6 @@ func (c *Chain) index(it *item) {
 		c.untimed.add(it)
 	}
 	switch it.stage {
-	case behind:
-		if it.after != 0 {
-			c.followers.add(it.after, it)
-		}
 	case voted:
 		c.takeHolds(it)
 	case stacked:

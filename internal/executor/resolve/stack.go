@@ -1,31 +1,30 @@
 package resolve
 
 import (
-	"slices"
-
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
 // stacking is what the stacked items have done with one key.
 type stacking struct {
-	users, changers   int
-	readers, counters int
-	room              reserve // of the counters
-	top               []byte  // the value after all of them, if any changed it
+	users, changers   int32
+	readers, counters int32
+	top               []byte                      // the value after all of them, if any changed it
+	room              struct{ dips, peaks int64 } // of the counters
 }
 
 // maxCommuting keeps the sums in stacking.room from overflowing. A stacked item that moves a counter further counts
 // as having set it.
 const maxCommuting = 1 << 40
 
-func (s *stacking) note(t *touch, sign int) {
+func (s *stacking) note(t *touch, sign int32) {
 	switch s.users += sign; {
 	case t.mode == Read:
 		s.readers += sign
 	case t.mode == Count && t.peak <= maxCommuting && -t.dip <= maxCommuting:
 		s.counters += sign
-		s.room.add(t, int64(sign), false)
+		s.room.dips += int64(sign) * t.dip
+		s.room.peaks += int64(sign) * t.peak
 	}
 	if t.changes() {
 		s.changers += sign
@@ -67,7 +66,7 @@ func (c *Chain) independent(it *item, e *effect) bool {
 			}
 		}
 	}
-	return c.stackedBy[it.signer] == 0 // or a missed report would put the sender's calls out of order
+	return it.sender.stacked == 0 // or a missed report would put the sender's calls out of order
 }
 
 // push stacks an effect, which becomes final when the report of the deciding leg at or under it lands.
@@ -86,7 +85,7 @@ func (c *Chain) push(it *item, e effect) {
 
 // cover puts a stacked item's effect on top of its keys.
 func (c *Chain) cover(it *item) {
-	c.stackedBy[it.signer]++
+	it.sender.stacked++
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		if k := t.cell; t.written {
@@ -99,11 +98,7 @@ func (c *Chain) cover(it *item) {
 }
 
 func (c *Chain) uncover(it *item) {
-	if count := c.stackedBy[it.signer]; count == 1 {
-		delete(c.stackedBy, it.signer)
-	} else {
-		c.stackedBy[it.signer] = count - 1
-	}
+	it.sender.stacked--
 	for i := range it.effect.touches {
 		t := &it.effect.touches[i]
 		t.cell.note(t, -1)
@@ -119,19 +114,16 @@ func (c *Chain) promote(leg *item, reason wire.Reason) {
 	if c.stack[0] != leg || reason.Cause != wire.Committed {
 		panic("resolve: deciding legs that said yes must commit, in the order that they ran")
 	}
-	end := 1
-	for end < len(c.stack) && !c.stack[end].isLeg() {
-		end++
-	}
-	for items := range slices.Chunk(c.stack[:end], prefetchEntries) {
-		prefetchEffects(items)
-		for _, it := range items {
-			c.uncover(it)
-			c.record(it, it.effect.reason, c.cfg.Chain)
+	for it := leg; it == leg || !it.isLeg(); it = c.stack[0] {
+		if it.stackedAt > c.prefetchedTo {
+			c.prefetchStack()
+		}
+		c.uncover(it)
+		c.record(it, it.effect.reason, c.cfg.Chain)
+		if c.stack[0], c.stack = nil, c.stack[1:]; len(c.stack) == 0 {
+			return
 		}
 	}
-	clear(c.stack[:end])
-	c.stack = c.stack[end:]
 }
 
 // slideUnder applies an effect to the stack's top values too, when it becomes final while other effects are stacked. It is that of an

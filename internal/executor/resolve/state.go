@@ -121,7 +121,7 @@ func (c *Chain) restackOn(final Store) (err error) {
 }
 
 // Unresolved reports whether any entry is without an outcome. If none is, provisional state is final state.
-func (c *Chain) Unresolved() bool { return len(c.items) > 0 }
+func (c *Chain) Unresolved() bool { return c.items.count > 0 }
 
 type provisional struct {
 	chain *Chain

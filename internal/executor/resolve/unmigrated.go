@@ -107,6 +107,7 @@ func (c *Chain) setUnmigrated(u unmigrated) {
 
 // beginKeeping takes the version whose state is about to be migrated.
 func (c *Chain) beginKeeping(version uint32) {
+	c.AwaitSeal()
 	c.setUnmigrated(unmigrated{version, nothingKept, "\x00" + string(c.digest[:keptDigestBytes])})
 }
 

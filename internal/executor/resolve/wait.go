@@ -21,10 +21,8 @@ func (c *Chain) wait(it *item, s stage) bool {
 		c.counts.Conflicts++
 		c.refuse(it, outOfTime)
 		return false
-	case it.inLine:
-	case c.mustGetInLine(it):
-		c.joinLine(it)
-	case c.reached(CallsPerSender, len(c.senders[it.signer])):
+	case it.inLine, c.mustGetInLine(it):
+	case c.reached(CallsPerSender, len(it.sender.waiting)):
 		c.refuse(it, c.busy(CallsPerSender))
 		return false
 	case c.reached(WaitingCalls, c.waiting):
@@ -36,10 +34,10 @@ func (c *Chain) wait(it *item, s stage) bool {
 	case c.tooLarge(it, 0):
 		c.refuse(it, c.busy(LargeCallBytes))
 		return false
-	default:
+	}
+	if c.keep(it, s); !it.inLine {
 		c.joinLine(it)
 	}
-	c.keep(it, s)
 	return true
 }
 
@@ -185,8 +183,7 @@ func (c *Chain) endOfWait(it *item) wire.Slot {
 }
 
 func (c *Chain) setTimer(it *item, due wire.Slot) {
-	it.due = due
-	c.timers.addAt(due, it)
+	it.due, it.timerAt = due, c.timers.add(due, it)
 }
 
 func (c *Chain) joinWaiters(it *item) {
@@ -225,14 +222,14 @@ func (c *Chain) wakeAfter(it *item, abort bool) {
 	}
 	k := c.stopWaiting(it)
 	c.keep(it, ready)
-	c.ready.addAt(it.phase, it)
+	c.ready.add(it)
 	c.wakeYielders(k)
 }
 
 // followsReadyLeg reports whether an earlier deciding leg of an item's sender has its turn later in this slot. A call that was tried before
 // that would cost the leg a forecast, and then have to wait for it.
 func (c *Chain) followsReadyLeg(it *item) bool {
-	legs := c.unforecast[it.signer]
+	legs := it.sender.unforecast
 	return legs.hasOlder(it) && legs[0].item.stage == ready && legs[0].item.phase == phaseDeciding
 }
 
@@ -255,13 +252,14 @@ func (it *item) awaitedAmount() uint64 {
 // stopWaiting ends an item's timer and its wait for a key, and returns that key's cell, if any.
 func (c *Chain) stopWaiting(it *item) *cell {
 	if it.due != 0 {
-		c.timers.removeAt(it.due, it)
+		c.timers.remove(it.due, it.timerAt)
 	}
 	if it.since != 0 {
 		it.waited += c.slot - it.since
 	}
-	if it.stage == behind {
-		c.followers.remove(it.after, it)
+	if it.leader != nil {
+		it.leader.followers.remove(it)
+		it.leader = nil
 	}
 	if it.awaitsTime() {
 		c.untimed.remove(it)

@@ -39,7 +39,7 @@ func (c *Chain) othersAwaited(it *item) bool {
 // keepsOthersWaiting reports whether a call waits behind a leg, for its holds, or after it in a key's queue.
 func (c *Chain) keepsOthersWaiting(it *item) bool {
 	switch {
-	case len(c.followers[it.position]) > 0:
+	case len(it.followers) > 0:
 		return true
 	case it.stage == voted:
 		return slices.ContainsFunc(it.effect.touches, func(t touch) bool { return len(t.cell.waiters) > 0 })
@@ -68,7 +68,7 @@ func (c *Chain) noteInTheWay(it *item) {
 	if it.header == nil {
 		return
 	}
-	if _, noted := c.inTheWay.find(0, it); !noted {
+	if _, noted := c.inTheWay.find(it); !noted {
 		c.inTheWay.add(it)
 	}
 }
@@ -127,8 +127,8 @@ func (c *Chain) withdraw() {
 
 // forgetWithdrawals has the chain repeat those that the log has not admitted, and now never will.
 func (c *Chain) forgetWithdrawals() {
-	for _, e := range c.legs {
-		if it := e.item; it.withdrawn > c.confirmed {
+	for _, it := range c.legs.all() {
+		if it.withdrawn > c.confirmed {
 			it.withdrawn = 0
 			c.noteInTheWay(it)
 			c.markDirty(it)

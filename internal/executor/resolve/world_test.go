@@ -11,8 +11,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/executor/resolve/versioned"
 	"harborline.example/harborline/internal/executor/speculate"
@@ -89,6 +91,7 @@ type chain struct {
 	config        resolve.Config
 	dense, sparse replica
 	fork          *versioned.Chain
+	unsealed      [][2]*resolve.Output // of the fork and of dense, from a slot that the fork has yet to seal
 	history       []final
 	copies        []resolve.Copy
 	stopped       error
@@ -138,13 +141,36 @@ func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
 	if c.dense.Frozen() {
 		return nil, nil
 	}
-	if c.fork == nil || in.Slot%13 == 0 {
+	const forkLasts = 13
+	if c.fork == nil || in.Slot%forkLasts == 0 {
+		c.unsealed = nil // only a test that has dropped the fork leaves any
 		if c.fork, err = c.dense.Fork(); err != nil {
 			return nil, err
 		}
 	}
 	c.fork.Configure(c.config)
-	return c.fork.Live().Try(c.dense.state, in, nil)
+	if in.Slot/forkLasts%2 == 1 || (in.Slot+1)%forkLasts == 0 {
+		return c.fork.Live().Try(c.dense.state, in, nil)
+	}
+	out, err := c.fork.Run(c.dense.state, in)
+	if err == nil {
+		c.fork.SealLater(sync.OnceFunc) // which begins nothing, so the next slot has made all its changes first
+	}
+	return out, err
+}
+
+// compareFork takes a slot's outputs from the fork and from the chain, and compares each pair once the fork has sealed it.
+func (c *chain) compareFork(ahead, out *resolve.Output) error {
+	if ahead != nil {
+		c.unsealed = append(c.unsealed, [2]*resolve.Output{ahead, out})
+	}
+	for ; len(c.unsealed) > 1 || (len(c.unsealed) == 1 && c.unsealed[0][0].Digest != sig.Hash{}); c.unsealed = c.unsealed[1:] {
+		ahead, out := c.unsealed[0][0], c.unsealed[0][1]
+		if ahead.Digest != out.Digest || ahead.Tree.Root() != out.Tree.Root() || !reflect.DeepEqual(ahead.Report, out.Report) {
+			return fmt.Errorf("slot %d: a fork differs from its chain", out.Slot)
+		}
+	}
+	return nil
 }
 
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
@@ -161,8 +187,8 @@ func (c *chain) step(in resolve.Input) (*wire.Report, error) {
 		c.stopped = err
 		return nil, nil
 	}
-	if aheadErr != nil || (ahead != nil && (ahead.Digest != out.Digest || !reflect.DeepEqual(ahead.Report, out.Report))) {
-		return nil, errors.Join(aheadErr, fmt.Errorf("slot %d: a fork differs from its chain", in.Slot))
+	if err := errors.Join(aheadErr, c.compareFork(ahead, out)); err != nil {
+		return nil, err
 	}
 	want := &resolve.Output{Digest: c.sparse.Digest()}
 	if len(in.Reports)+len(in.Batches) > 0 || c.sparse.NextTimer() == in.Slot || c.config.Upgraded == in.Slot ||

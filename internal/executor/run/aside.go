@@ -149,9 +149,11 @@ func (r *Runner) nextSeries() (s *series, cost time.Duration) {
 	return s, cost
 }
 
-// run leaves a missing version to the events.
+// run leaves a missing version to the events. Each slot but the last is hashed beside the next. nextSeries has bounded the entries,
+// so only the effort beyond theirs ends it early.
 func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Program) {
-	for effort := on.Effort; s.passed < len(s.queued) && on.Effort-effort <= turnEffort; {
+	defer on.Chain.AwaitSeal()
+	for mostEffort := on.Effort + turnEffort; s.passed < len(s.queued) && on.Effort <= mostEffort; {
 		next := &s.queued[s.passed]
 		slot, steps := nextStep(on, cfg.Network, &next.Input)
 		rules, err := program.Require(cfg.Network, cfg.Self.Chain, slot)
@@ -164,10 +166,10 @@ func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Prog
 			ran.earliest, in, bytes = next.Time, next.Input, next.bytes
 		}
 		if steps {
-			if s.err = ran.run(cfg, on, in, bytes); s.err != nil {
+			if s.err = ran.run(cfg, on, in, bytes, s.passed+1 < len(s.queued) && s.queued[s.passed+1].ready); s.err != nil {
 				return
 			}
-			s.ran = append(s.ran, ran)
+			s.ran, mostEffort = append(s.ran, ran), mostEffort+replica.EntriesEffort(entriesOf(&in))
 		}
 		if slot == next.Slot {
 			s.passed, s.time = s.passed+1, next.Time

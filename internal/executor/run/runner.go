@@ -275,17 +275,21 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	s := &Slot{bounds: when}
-	if err := s.run(&r.cfg, r.replica, in, bytes); err != nil {
+	if err := s.run(&r.cfg, r.replica, in, bytes, false); err != nil {
 		return explained(err)
 	}
 	return r.stepped(s)
 }
 
-func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int) (err error) {
+func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int, followed bool) (err error) {
 	s.HasLegs = slices.ContainsFunc(in.Batches, func(b resolve.Batch) bool {
 		return slices.ContainsFunc(b.Entries, func(e resolve.Entry) bool { return len(e.Header.Legs) > 1 && e.Header.Decider != cfg.Self.Chain })
 	})
-	if s.Output, s.Changes, s.effort, err = on.Step(in, bytes); err == nil {
+	step := on.Step
+	if followed {
+		step = on.StepOn
+	}
+	if s.Output, s.Changes, s.effort, err = step(in, bytes); err == nil {
 		s.charges = chargesOf(cfg, on.Chain, &in, s.Output)
 	}
 	return err

@@ -125,6 +125,22 @@ func (c *Chain) Step(final resolve.Store, in resolve.Input) (*resolve.Output, er
 	return out, err
 }
 
+// SealLater is that of resolve.Chain. A chain that is Frozen seals at once.
+func (c *Chain) SealLater(offer func(hashing func()) (finish func())) {
+	if c.Frozen() {
+		c.Seal()
+	} else {
+		c.Live().SealLater(offer)
+	}
+}
+
+// AwaitSeal is that of resolve.Chain.
+func (c *Chain) AwaitSeal() {
+	if !c.Frozen() {
+		c.Live().AwaitSeal()
+	}
+}
+
 // Provisional is that of resolve.Chain. A replay has no use for one, so a chain that is Frozen shows its final state.
 func (c *Chain) Provisional(final resolve.Store) resolve.Store {
 	if c.Frozen() {
