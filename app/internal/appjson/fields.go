@@ -18,6 +18,7 @@ type field struct {
 	plan   *plan
 
 	tagged, quoted, omitEmpty, omitZero, isKey bool
+	plainInteger                               bool // it is not embedded, has no methods to write it, and no option but omitempty
 	newer                                      bool // it is tagged `legacy:"-"`, and the Legacy mode does not know it
 }
 

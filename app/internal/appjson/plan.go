@@ -65,7 +65,9 @@ func newPlan(t reflect.Type, begun map[reflect.Type]*plan) *plan {
 	case reflect.Struct:
 		p.fields = fieldsOf(t)
 		for i := range p.fields {
-			p.fields[i].plan = newPlan(t.FieldByIndex(p.fields[i].index).Type, begun)
+			f := &p.fields[i]
+			f.plan = newPlan(t.FieldByIndex(f.index).Type, begun)
+			f.plainInteger = (isInt(f.plan.kind) || isUint(f.plan.kind)) && len(f.index) == 1 && f.plan.addrWrite == byKind && !f.quoted && !f.omitZero
 		}
 	}
 	return p
