@@ -81,12 +81,9 @@ func (c *Chain) count(r *wire.Report) error {
 		}
 		c.confirmed = r.Slot
 	}
-	for verdicts := range slices.Chunk(r.Verdicts, prefetchEntries) {
-		c.prefetchLegs(verdicts)
-		for i := range verdicts {
-			if it := c.openLeg(&verdicts[i]); it != nil {
-				c.vote(it, r, &verdicts[i])
-			}
+	for i := range r.Verdicts {
+		if it := c.openLeg(&r.Verdicts[i]); it != nil {
+			c.vote(it, r, &r.Verdicts[i])
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ var forOneSlot = map[reflect.Type][]string{
 		"items", "senders", "forecasts", // which comparable lists in no order
 	},
 	reflect.TypeFor[migration](): {"left"},
-	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "prefetchedIn", "copiedIn", "room", "logHash", "narrowed", "legAt", "timerAt"},
+	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "copiedIn", "room", "logHash", "narrowed", "legAt", "timerAt"},
 	reflect.TypeFor[sender]():    {"hash"},
 	reflect.TypeFor[calendar]():  {"spare"},
 	reflect.TypeFor[day]():       {"items"},

@@ -2,8 +2,8 @@ package resolve
 
 import "iter"
 
-// index finds values by a hash that the caller has taken, with a seed against chosen collisions. Unlike a map, it can be told to
-// prefetch, and a search reads no value with another hash. It has open addressing, and is at most half full.
+// index finds values by a hash that the caller has taken, with a seed against chosen collisions. Unlike a map, it keeps no keys,
+// and one hash serves for several searches. It has open addressing, and is at most half full.
 type index[T any] struct {
 	slots []indexed[T] // a power of two of them
 	count int
@@ -25,12 +25,6 @@ func (x *index[T]) next(hash, from uint64) (*T, uint64) {
 			return s.value, from + 1
 		}
 	}
-}
-
-// likely returns the first value with a hash, or nil.
-func (x *index[T]) likely(hash uint64) *T {
-	value, _ := x.next(hash, hash)
-	return value
 }
 
 func (x *index[T]) add(hash uint64, value *T) {

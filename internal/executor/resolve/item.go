@@ -76,25 +76,24 @@ type item struct {
 	forecasting    certainty
 
 	// Nothing below is part of the chain's state.
-	call         app.Runnable
-	sender       *sender
-	leader       *item     // the call that it waits behind, until that has ended
-	followers    line      // the calls that wait behind it
-	legAt        uint32    // in Chain.legs
-	timerAt      uint32    // in Chain.timers
-	announcedIn  wire.Slot // only to tell whether that was in this slot
-	copiedIn     wire.Slot // for the sealer
-	prefetchedIn wire.Slot
-	doubted      wire.Time // of a lapse: as app.Invocation has it, set before each run
-	phase        phase     // while it is ready
-	room         room
-	kept         bool // it has outlived its first try, and is in Chain.items
-	listed       bool // it is among its sender's unforecast legs, or its forecast is in Chain.forecasts
-	narrowed     bool // its forecast is within its present claims, so to narrow it again would change nothing
-	dirty        bool
-	size         int       // its part of Chain.backlogBytes
-	large        int       // and of Chain.largeBytes
-	logHash      *sig.Hash // of what the log said, once it is needed
+	call        app.Runnable
+	sender      *sender
+	leader      *item     // the call that it waits behind, until that has ended
+	followers   line      // the calls that wait behind it
+	legAt       uint32    // in Chain.legs
+	timerAt     uint32    // in Chain.timers
+	announcedIn wire.Slot // only to tell whether that was in this slot
+	copiedIn    wire.Slot // for the sealer
+	doubted     wire.Time // of a lapse: as app.Invocation has it, set before each run
+	phase       phase     // while it is ready
+	room        room
+	kept        bool // it has outlived its first try, and is in Chain.items
+	listed      bool // it is among its sender's unforecast legs, or its forecast is in Chain.forecasts
+	narrowed    bool // its forecast is within its present claims, so to narrow it again would change nothing
+	dirty       bool
+	size        int       // its part of Chain.backlogBytes
+	large       int       // and of Chain.largeBytes
+	logHash     *sig.Hash // of what the log said, once it is needed
 }
 
 func (it *item) isLeg() bool { return it.chains != nil }

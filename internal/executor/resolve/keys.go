@@ -151,10 +151,7 @@ func (t *keyTable) flush() (writes []Write) {
 // sweep drops the cells that nothing needs. The others forget their final values, which may be the store's bytes, and which no limit
 // counts. They keep all that a commit asks of the store: the size, and a copy of a counter. No call may be running.
 func (t *keyTable) sweep() {
-	for i, k := range t.loose {
-		if i%prefetchEntries == 0 && len(t.loose) >= coldCells {
-			t.prefetchDrops(t.loose[i:min(i+prefetchEntries, len(t.loose))])
-		}
+	for _, k := range t.loose {
 		switch k.loose = false; {
 		case k.written:
 		case !k.held && k.users == 0:

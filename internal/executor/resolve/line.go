@@ -203,7 +203,8 @@ type turns struct {
 }
 
 type turn struct {
-	phase phase
+	prefetched bool
+	phase      phase
 	lineEntry
 }
 
