@@ -15,8 +15,8 @@ type programActs struct {
 }
 
 func (s *seatless) busy() bool {
-	chain := s.of.runner.Replica().Chain
-	return chain.Unresolved() || chain.Migration().Active()
+	summary := s.of.runner.Summary()
+	return summary.Unresolved || summary.Migrating
 }
 
 func (s *seatless) SlotRan(slot *run.Slot) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/apps"
+	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/resolve"
@@ -113,7 +114,7 @@ func TestSlotsThatAreHashedBesideTheNextHaveTheSameOutputs(t *testing.T) {
 				alone.mail[in.Slot+late] = append(alone.mail[in.Slot+late], *out.Report)
 				beside.mail[in.Slot+late] = append(beside.mail[in.Slot+late], *out.Report)
 			}
-			out, _, _, err = beside.StepOn(beside.next(), 0)
+			out, _, _, err = beside.StepOn(beside.next(), 0, parallel.Offer)
 			require.NoError(t, err)
 			got = append(got, out)
 		}

@@ -162,7 +162,7 @@ func prefetchContents(items []*item) (read byte) { //nolint:unparam // the sum k
 // prefetchCopied reads what copyDirty does.
 //
 //go:noinline
-func prefetchCopied(items []*item) (read byte) { //nolint:unparam // the sum keeps the reads
+func prefetchCopied(items []*item) (read byte) {
 	for _, it := range items {
 		read += byte(it.stage)
 	}

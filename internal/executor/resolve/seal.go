@@ -47,10 +47,12 @@ func (c *Chain) Seal() {
 	c.endSeal()
 }
 
-// SealLater is Seal for a slot that another follows at once. It hands the hashing to a function like parallel.Offer. The output is
-// complete after the next Seal, SealLater or AwaitSeal. Until then the chain may only be configured, run, and asked for its timers and
-// what it remembers.
-func (c *Chain) SealLater(offer func(hashing func()) (finish func())) {
+// Offer lets another goroutine run a slot's hashing. Any may call finish, which returns once the hashing has run, and runs it if nobody has.
+type Offer func(hashing func()) (finish func())
+
+// SealLater is Seal for a slot that another follows at once. The output is complete once the hashing has run, and the chain after the next
+// Seal or AwaitSeal. Until then it may be configured and run, but has no digest, snapshot or unconfirmed reports to give.
+func (c *Chain) SealLater(offer Offer) {
 	c.takeSlot()
 	c.copyDirty()
 	c.hashing = offer(c.sealer.seal)

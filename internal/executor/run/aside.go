@@ -3,8 +3,10 @@ package run
 import (
 	"cmp"
 	"math"
+	"sync"
 	"time"
 
+	"harborline.example/harborline/internal/base/parallel"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor/replica"
 	"harborline.example/harborline/internal/executor/resolve"
@@ -27,6 +29,8 @@ type aside struct {
 	justEnded bool
 	freed     time.Time // when the last such turn was
 	waiting   []func()
+	unhashed  *series // that has run, and whose last slot is being hashed beside the one that is running
+	err       error   // of ending such a one
 }
 
 // Summary is what can be known of the replica after the slot Ran, even while the runner is Busy.
@@ -35,6 +39,7 @@ type Summary struct {
 	Confirmed wire.Slot
 	// Unresolved says that provisional state may differ from final state.
 	Unresolved bool
+	Migrating  bool
 	// KeysInMemory is zero for a state on disk.
 	KeysInMemory int
 	Effort       uint64
@@ -45,15 +50,16 @@ type Summary struct {
 // Summary describes the replica.
 func (r *Runner) Summary() Summary { return r.summary }
 
-func (r *Runner) summarize() {
-	chain := r.replica.Chain
-	r.summary = Summary{
-		Time: chain.Time(), Confirmed: chain.Confirmed(), Unresolved: chain.Unresolved(),
-		Effort: r.replica.Effort, DefaultStateLimit: chain.DefaultStateLimit(),
+func summaryOf(on *replica.Replica) Summary {
+	chain := on.Chain
+	s := Summary{
+		Time: chain.Time(), Confirmed: chain.Confirmed(), Unresolved: chain.Unresolved(), Migrating: chain.Migrating(),
+		Effort: on.Effort, DefaultStateLimit: chain.DefaultStateLimit(),
 	}
-	if !r.OnDisk() {
-		r.summary.KeysInMemory = r.replica.State.Size().Keys
+	if !on.State.OnDisk() {
+		s.KeysInMemory = on.State.Size().Keys
 	}
+	return s
 }
 
 // Busy reports whether a slot is running beside the events. Nothing else may use the replica then.
@@ -114,46 +120,65 @@ func (r *Runner) compute(cost time.Duration, work, done func()) {
 // Work takes to begin.
 type series struct {
 	queued []queuedSlot
+	cost   time.Duration
 	until  wire.Slot // no later slot may run
 	time   wire.Time // of the last delivered slot that has run
+	// handsOn says that a further series may follow at once, with no turn left free, so that this one need not wait for its last hashing.
+	handsOn bool
+	more    bool // a later slot is queued too
 
-	ran    []*Slot
-	passed int // of the queued ones
-	err    error
+	ran     []*Slot
+	passed  int // of the queued ones
+	after   Summary
+	hashing func() // of the last slot, if that is left to do
+	err     error
 }
 
 type queuedSlot struct {
 	resolve.Input
-	bytes int
-	ready bool
+	bytes        int
+	ready, large bool
 }
 
-// nextSeries takes as many of the oldest queued slots as may run in a turn. The last may not be ready.
-func (r *Runner) nextSeries() (s *series, cost time.Duration) {
-	s = &series{until: math.MaxUint64, time: r.time}
+// nextSeries takes as many of the queued slots as may run in a turn, past those that have run. The last may not be ready.
+func (r *Runner) nextSeries(passed int, last wire.Time) *series {
+	s := &series{until: math.MaxUint64, time: last}
 	if r.OwesJournal() { // which is compared with the state after that slot
 		s.until = r.journal.Earlier()
 	}
-	for i, ready := 0, true; ready && r.queue.At(i) != nil; i++ {
+	for i, ready := passed, true; ready && r.queue.At(i) != nil; i++ {
 		in, bytes := r.queue.At(i), 0
 		rules, err := r.program.Require(r.cfg.Network, r.cfg.Self.Chain, in.Slot)
 		if ready = err == nil; ready {
 			bytes, ready = r.queue.Fill(i, rules.App)
 		}
 		more := time.Duration(entriesOf(in))*entryCost + r.cfg.Speculator.Expects(entriesOf(in))
-		if i > 0 && cost+more > turnTime {
+		if i > passed && s.cost+more > turnTime {
 			break
 		}
-		s.queued, cost = append(s.queued, queuedSlot{*in, bytes, ready}), cost+more
+		s.queued, s.cost = append(s.queued, queuedSlot{*in, bytes, ready, ready && r.isLarge(in)}), s.cost+more
 	}
-	return s, cost
+	s.handsOn, s.more = r.mayHandOn(s.cost), r.queue.At(passed+len(s.queued)) != nil
+	return s
 }
 
-// run leaves a missing version to the events. Each slot but the last is hashed beside the next. nextSeries has bounded the entries,
-// so only the effort beyond theirs ends it early.
+// mayHandOn holds while nothing else waits for the replica, and its next free turn is not due by the end of a series.
+func (r *Runner) mayHandOn(cost time.Duration) bool {
+	return len(r.aside.waiting) == 0 && r.cfg.Now().Add(cost).Sub(r.aside.freed).Abs() < freeEvery &&
+		!r.OnDisk() && !r.OwesJournal() && r.roots.backlog < maxBacklog/2
+}
+
+// run leaves a missing version to the events.
 func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Program) {
-	defer on.Chain.AwaitSeal()
-	for mostEffort := on.Effort + turnEffort; s.passed < len(s.queued) && on.Effort <= mostEffort; {
+	if s.runSlots(on, cfg, program); s.err != nil || !s.handsOn || s.hashing == nil {
+		s.hashing = nil
+		on.Chain.AwaitSeal()
+	}
+	s.after = summaryOf(on)
+}
+
+func (s *series) runSlots(on *replica.Replica, cfg *node.Config, program replica.Program) {
+	for effort := on.Effort; s.passed < len(s.queued) && on.Effort-effort <= turnEffort; {
 		next := &s.queued[s.passed]
 		slot, steps := nextStep(on, cfg.Network, &next.Input)
 		rules, err := program.Require(cfg.Network, cfg.Self.Chain, slot)
@@ -162,14 +187,21 @@ func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Prog
 		}
 		on.Chain.Configure(rules)
 		ran, in, bytes := &Slot{bounds: bounds{s.time, next.Time}}, resolve.Input{Slot: slot}, 0
+		var offer resolve.Offer
 		if slot == next.Slot {
-			ran.earliest, in, bytes = next.Time, next.Input, next.bytes
+			if ran.earliest, in, bytes = next.Time, next.Input, next.bytes; next.large && s.isFollowed() {
+				offer = s.keepHashing
+			}
 		}
 		if steps {
-			if s.err = ran.run(cfg, on, in, bytes, s.passed+1 < len(s.queued) && s.queued[s.passed+1].ready); s.err != nil {
+			if s.hashing != nil {
+				defer parallel.Offer(s.hashing)()
+				s.hashing = nil
+			}
+			if s.err = ran.run(cfg, on, in, bytes, offer); s.err != nil {
 				return
 			}
-			s.ran, mostEffort = append(s.ran, ran), mostEffort+replica.EntriesEffort(entriesOf(&in))
+			s.ran = append(s.ran, ran)
 		}
 		if slot == next.Slot {
 			s.passed, s.time = s.passed+1, next.Time
@@ -177,34 +209,84 @@ func (s *series) run(on *replica.Replica, cfg *node.Config, program replica.Prog
 	}
 }
 
+// isFollowed reports whether another slot is likely to run at once after the next.
+func (s *series) isFollowed() bool {
+	if later := s.queued[s.passed+1:]; len(later) > 0 {
+		return later[0].ready || s.handsOn
+	}
+	return s.more && s.handsOn
+}
+
+// keepHashing is a resolve.Offer. The hashing begins with the next slot, in this series or beside the next one.
+func (s *series) keepHashing(hashing func()) (finish func()) {
+	s.hashing = sync.OnceFunc(hashing)
+	return s.hashing
+}
+
 // runAside begins with the oldest queued slot, or a timer before it.
 func (r *Runner) runAside() {
-	on, began := r.replica, r.cfg.Now()
-	s, cost := r.nextSeries()
 	r.aside.running = true
-	thread := r.cfg.CallThread
-	if cost < largeSlot*entryCost { // the two further wakeups would cost more than cold caches
+	r.runSeries(r.nextSeries(0, r.time))
+}
+
+func (r *Runner) runSeries(s *series) {
+	on, began, thread := r.replica, r.cfg.Now(), r.cfg.CallThread
+	if s.cost < largeSlot*entryCost { // the two further wakeups would cost more than cold caches
 		thread = nil
 	}
-	r.compute(cost, func() { thread.Run(func() { s.run(on, &r.cfg, r.program) }) }, func() {
+	work := func() { thread.Run(func() { s.run(on, &r.cfg, r.program) }) }
+	done := func() {
 		r.metrics.asideSeconds.Add(max(r.cfg.Now().Sub(began), 0).Seconds())
-		waiting := r.aside.waiting
-		r.aside = aside{freed: r.aside.freed}
-		if err := r.endSeries(s); err != nil {
-			r.cfg.Stop(err)
-			return
+		if r.endHashed(r.aside.unhashed) && s.hashing != nil { // this series has waited for that hashing
+			r.handOn(s)
+		} else {
+			r.endAside(s)
 		}
-		r.observe()
-		for _, event := range waiting {
-			event()
+	}
+	if r.aside.unhashed != nil { // however little it costs, it may have to wait for that
+		r.cfg.Work(work, done)
+	} else {
+		r.compute(s.cost, work, done)
+	}
+}
+
+// handOn has a series' last slot hashed beside the next series. The runner stays Busy, and tells nothing of those slots until then.
+func (r *Runner) handOn(s *series) {
+	r.aside.unhashed = s
+	r.runSeries(r.nextSeries(s.passed, s.time))
+	r.cfg.Work(s.hashing, func() { r.endHashed(s) })
+}
+
+// endHashed ends the series that was handed on, unless that has been done. It reports whether the runner may go on.
+func (r *Runner) endHashed(s *series) bool {
+	if s != nil && s == r.aside.unhashed {
+		r.aside.unhashed = nil
+		if r.aside.err = r.endSeries(s); r.aside.err != nil {
+			r.cfg.Stop(r.aside.err)
 		}
-		if now := r.cfg.Now(); r.queue.Next() != nil && now.Sub(r.aside.freed).Abs() < freeEvery {
-			r.goOn(now)
-		}
-		if !r.Busy() {
-			r.aside.justEnded, r.aside.freed = true, r.cfg.Now()
-		}
-	})
+	}
+	return r.aside.err == nil
+}
+
+func (r *Runner) endAside(s *series) {
+	waiting, err := r.aside.waiting, r.aside.err
+	if r.aside = (aside{freed: r.aside.freed}); err == nil {
+		err = r.endSeries(s)
+	}
+	if err != nil {
+		r.cfg.Stop(err)
+		return
+	}
+	r.observe()
+	for _, event := range waiting {
+		event()
+	}
+	if now := r.cfg.Now(); r.queue.Next() != nil && now.Sub(r.aside.freed).Abs() < freeEvery {
+		r.goOn(now)
+	}
+	if !r.Busy() {
+		r.aside.justEnded, r.aside.freed = true, r.cfg.Now()
+	}
 }
 
 func (r *Runner) endSeries(s *series) (err error) {
@@ -212,7 +294,7 @@ func (r *Runner) endSeries(s *series) (err error) {
 		return explained(s.err)
 	}
 	for i := 0; i < len(s.ran) && err == nil; i++ {
-		err = r.stepped(s.ran[i])
+		err = r.stepped(s.ran[i], s.after)
 	}
 	for i := 0; i < s.passed && err == nil; i++ {
 		err = r.moveTo(s.queued[i].Slot)

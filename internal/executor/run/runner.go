@@ -134,7 +134,7 @@ func (r *Runner) Install(loaded *replica.Replica) {
 	loaded.Speculator = r.cfg.Speculator
 	r.roots.marks, r.roots.link = []timedMark{{Mark: loaded.Last}}, loaded.Commitment.Link
 	r.metrics.counted = resolve.Stats{}
-	r.summarize()
+	r.summary = summaryOf(loaded)
 	r.observe()
 }
 
@@ -275,21 +275,17 @@ func (r *Runner) moveTo(slot wire.Slot) error {
 // step runs a slot.
 func (r *Runner) step(in resolve.Input, bytes int, when bounds) error {
 	s := &Slot{bounds: when}
-	if err := s.run(&r.cfg, r.replica, in, bytes, false); err != nil {
+	if err := s.run(&r.cfg, r.replica, in, bytes, nil); err != nil {
 		return explained(err)
 	}
-	return r.stepped(s)
+	return r.stepped(s, summaryOf(r.replica))
 }
 
-func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int, followed bool) (err error) {
+func (s *Slot) run(cfg *node.Config, on *replica.Replica, in resolve.Input, bytes int, offer resolve.Offer) (err error) {
 	s.HasLegs = slices.ContainsFunc(in.Batches, func(b resolve.Batch) bool {
 		return slices.ContainsFunc(b.Entries, func(e resolve.Entry) bool { return len(e.Header.Legs) > 1 && e.Header.Decider != cfg.Self.Chain })
 	})
-	step := on.Step
-	if followed {
-		step = on.StepOn
-	}
-	if s.Output, s.Changes, s.effort, err = step(in, bytes); err == nil {
+	if s.Output, s.Changes, s.effort, err = on.StepOn(in, bytes, offer); err == nil {
 		s.charges = chargesOf(cfg, on.Chain, &in, s.Output)
 	}
 	return err
@@ -307,11 +303,11 @@ func explained(err error) error {
 }
 
 // stepped moves the run cursor over a slot that has run.
-func (r *Runner) stepped(s *Slot) error {
+func (r *Runner) stepped(s *Slot, after Summary) error {
 	if err := r.moveTo(s.Slot); err != nil {
 		return err
 	}
-	r.summarize()
+	r.summary = after
 	s.Happened, s.Fresh = r.clock.Local(s.latest), !r.clock.Stale(s.latest)
 	r.roots.slots = append(r.roots.slots, s)
 	r.roots.backlog += s.effort

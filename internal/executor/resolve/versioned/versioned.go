@@ -126,7 +126,7 @@ func (c *Chain) Step(final resolve.Store, in resolve.Input) (*resolve.Output, er
 }
 
 // SealLater is that of resolve.Chain. A chain that is Frozen seals at once.
-func (c *Chain) SealLater(offer func(hashing func()) (finish func())) {
+func (c *Chain) SealLater(offer resolve.Offer) {
 	if c.Frozen() {
 		c.Seal()
 	} else {
