@@ -157,6 +157,25 @@ func TestReadsKeepUpThoughRoundsWaitForAProcessor(t *testing.T) {
 	}
 }
 
+// With a queue, a slot is told of while the next one is running.
+func TestACopyAmongQueuedLargeSlotsGetsTheFirstOutcome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2)
+	w.executor(1, 0).Kill() // so that the quorum needs the one whose slots are all large
+	w.executor(1, 1).WorkTime = 15 * time.Millisecond
+	var all []*wire.Submission
+	for i := range 100 {
+		all = append(all, w.pay(1))
+		if w.submit(0, all[i]); i%10 == 9 {
+			w.submit(1, all[i-9])
+		}
+		w.Run(5 * time.Millisecond)
+	}
+	for i := 0; i < len(all); i += 10 {
+		require.Equal(t, w.outcome(0, all[i]).Outcome, w.outcome(1, all[i]).Outcome)
+	}
+}
+
 // A round of provisional reads keeps the calls waiting, so a chain that has a queue must not allow one after each slot.
 func TestQueuedLargeSlotsFollowOneAnotherAndStarveNoProvisionalRead(t *testing.T) {
 	t.Parallel()

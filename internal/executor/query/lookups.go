@@ -87,7 +87,7 @@ func (s *Service) Copies(copies []resolve.Copy) {
 				ids = append(ids, wire.Wanted{ID: c.ID})
 			}
 		}
-		s.lookups.ask(gateway, ids, false)
+		s.lookups.replica.WhenFree(func() { s.lookups.ask(gateway, ids, false) }) // the next slot may be running already
 	}
 }
 

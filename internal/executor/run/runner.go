@@ -63,7 +63,7 @@ type Slot struct {
 	spanFrom wire.Slot
 }
 
-// Observer is told of each slot twice, in order: when it has run, and when it is final.
+// Observer is told of each slot twice, in order: when it has run, and when it is final. The runner may be Busy with later slots at both times.
 type Observer interface {
 	SlotRan(*Slot)
 	SlotFinal(*Slot)
