@@ -88,9 +88,11 @@ func TestTheTicketsOfForgedAndResentBundlesAreGivenBack(t *testing.T) {
 }
 
 // holdingLarge is holding with a leg that is too large for a dry run.
-func (w *world) holdingLarge(method string) *attempt {
+func (w *world) holdingLarge(method string) *attempt { return w.holdingOf(method, wire.MaxQueryBytes) }
+
+func (w *world) holdingOf(method string, padding int) *attempt {
 	s := w.decidedBy(2, call{chain: 1, method: method}, add(2))
-	s.Legs[0].Args = append(bytes.Repeat([]byte(" "), wire.MaxQueryBytes), "{}"...)
+	s.Legs[0].Args = append(bytes.Repeat([]byte(" "), padding), "{}"...)
 	s.Header.Legs[0].Digest = s.Legs[0].Digest()
 	for i := range s.Legs {
 		s.Legs[i].Signature = w.sender.Sign(s.Header.ID())
@@ -118,6 +120,26 @@ func TestLegsThatAreTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
 				w := newHoldingWorld(t, pace)
 				served := floodOfLargeLegs(w, callers)
 				require.Greater(t, len(served), 20)
+				w.commits(0, served...)
+			})
+		})
+	}
+}
+
+func TestLegsFarTooLargeForADryRunDoNotOverfillAHotKey(t *testing.T) {
+	t.Parallel()
+	for _, kilobytes := range []int{64, 200} {
+		t.Run(fmt.Sprint(kilobytes, " KiB"), func(t *testing.T) {
+			atBothPaces(t, func(t *testing.T, pace func(*wire.Genesis)) {
+				w := newHoldingWorld(t, pace)
+				var flood []*attempt
+				for i := range 100 {
+					w.caller, w.sender = fmt.Sprint(i), sig.NewKey(sig.Seed{1, byte(i)})
+					flood = append(flood, w.holdingOf("trade", kilobytes<<10))
+				}
+				w.Run(3 * time.Second)
+				served, _ := split(flood)
+				require.Greater(t, len(served), 10)
 				w.commits(0, served...)
 			})
 		})

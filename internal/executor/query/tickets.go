@@ -176,13 +176,17 @@ func (s *tickets) ask(gateway uint8, m *wire.AskTickets) {
 			}
 			s.tell(t, gateway)
 		case s.byGateway[gateway] < 2*wire.MaxOpenTickets:
-			s.open(gateway, m.Wanted[i])
+			inputBytes := wire.MaxQueryBytes // of a leg without a dry run, unless its gateway says more
+			if i < len(m.InputBytes) {
+				inputBytes = max(inputBytes, int(min(m.InputBytes[i], wire.MaxSubmissionBytes)))
+			}
+			s.open(gateway, m.Wanted[i], inputBytes)
 		}
 	}
 }
 
 // open takes a copy, since a pointer would keep the whole message.
-func (s *tickets) open(gateway uint8, w wire.TicketRequest) {
+func (s *tickets) open(gateway uint8, w wire.TicketRequest, inputBytes int) {
 	t := &ticket{id: w.ID, since: s.Now(), sender: ticketSender{readKey{gateway, w.Caller}, w.Signer}, gateways: []uint8{gateway}}
 	s.byID[t.id] = t
 	s.byGateway[gateway]++
@@ -191,7 +195,7 @@ func (s *tickets) open(gateway uint8, w wire.TicketRequest) {
 		return
 	}
 	if len(w.Trial) == 0 {
-		t.fuel = resolve.FuelToRepeat(wire.MaxQueryBytes)
+		t.fuel = resolve.FuelToRepeat(inputBytes)
 		s.write(t, unknownKey)
 		s.enter(t)
 		return

@@ -35,8 +35,9 @@ var errNoRoom = refusal.New(refusal.Overloaded,
 // Ticket is one bundle's.
 type Ticket struct {
 	// Chain is the one whose keys it is for.
-	Chain   wire.ChainID
-	request wire.TicketRequest
+	Chain      wire.ChainID
+	request    wire.TicketRequest
+	inputBytes uint32 // as in wire.AskTickets
 
 	state  state
 	caller admission.Caller
@@ -63,12 +64,26 @@ func Needed(n *wire.Network, id wire.ID, h *wire.Header, legs []wire.Leg) *Ticke
 	for i := 0; i < len(h.Legs) && len(h.Legs) > 1; i++ {
 		on := h.Legs[i].Chain
 		if chain := n.Chain(on); chain.Contended && on != h.Decider && h.MayHold(on, chain) {
-			return &Ticket{Chain: on, request: wire.TicketRequest{
+			t := &Ticket{Chain: on, request: wire.TicketRequest{
 				ID: id, Expiry: h.Expiry, Signer: legs[i].Signer, Trial: trialOf(h, on, &legs[i]),
 			}}
+			if t.request.Trial == nil {
+				t.inputBytes = inputBytesOf(h, &legs[i])
+			}
+			return t
 		}
 	}
 	return nil
+}
+
+// inputBytesOf is what a chain charges a leg for each time that it runs again.
+func inputBytesOf(h *wire.Header, leg *wire.Leg) uint32 {
+	_, args := leg.AsOneCall()
+	size := len(args)
+	for _, m := range h.Messages {
+		size += len(m.Data)
+	}
+	return uint32(size)
 }
 
 // trialOf returns the arguments of a leg's dry run, or nil if they are too large.
@@ -191,6 +206,7 @@ func (d *desk) message(to wire.NodeID) *wire.AskTickets {
 func (d *desk) ask(t *Ticket, to wire.NodeID, now time.Time) {
 	m := d.message(to)
 	t.state, t.asked, t.from, m.Wanted = unanswered, now, to, append(m.Wanted, t.request)
+	m.InputBytes = append(m.InputBytes, t.inputBytes)
 }
 
 func (d *desk) giveBack(t *Ticket) {
@@ -336,8 +352,12 @@ func (o *Office) send(d *desk) {
 		m := d.outbox[to]
 		for m != nil && len(m.Returned)+len(m.Wanted) > 0 {
 			count := min(len(m.Wanted), maxRequests)
-			o.cfg.Send(&wire.AskTickets{Returned: m.Returned, Wanted: m.Wanted[:count]}, to)
-			m.Returned, m.Wanted = nil, m.Wanted[count:]
+			part := &wire.AskTickets{Returned: m.Returned, Wanted: m.Wanted[:count]}
+			if sizes := m.InputBytes[:count]; count > 0 && slices.Max(sizes) > 0 {
+				part.InputBytes = sizes
+			}
+			o.cfg.Send(part, to)
+			m.Returned, m.Wanted, m.InputBytes = nil, m.Wanted[count:], m.InputBytes[count:]
 		}
 	}
 	clear(d.outbox)

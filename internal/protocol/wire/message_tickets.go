@@ -19,6 +19,8 @@ const (
 type AskTickets struct {
 	Returned []ID // taken first
 	Wanted   []TicketRequest
+	// InputBytes is empty, or has for each wanted one the size of its leg's arguments and messages if it has no Trial, and otherwise zero.
+	InputBytes []uint32
 }
 
 // TicketRequest describes a bundle's leg.
@@ -37,6 +39,12 @@ type Tickets struct{ Granted, Queued []ID }
 func (a *AskTickets) Code(c *codec.Coder) {
 	codec.List(c, &a.Returned, MaxList)
 	codec.List(c, &a.Wanted, MaxOpenTickets)
+	sized := len(a.InputBytes) > 0
+	if c.Mark('s', &sized); sized {
+		if codec.Uints(c, &a.InputBytes, MaxOpenTickets); len(a.InputBytes) == 0 || len(a.InputBytes) != len(a.Wanted) {
+			c.Fail("the sizes are not those of the wanted tickets")
+		}
+	}
 }
 
 // Code implements codec.Value.
