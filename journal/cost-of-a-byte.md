@@ -6,17 +6,20 @@
 
 ## The limit
 
-SHA-256 takes 0.57 ms a MB with the processor's extensions, and nothing else comes near it: the erasure code takes a thirtieth of a section's time.
+SHA-256 takes 0.55 ms a MB with the processor's extensions, and nothing else comes near it: the erasure code takes a thirtieth of a section's time.
 
 | pass | times that it hashes a saved byte | cores at the peak, by that count | measured |
 |---|---|---|---|
-| members check their shards | 3 | 0.09 | 0.11, with the proofs |
+| members check their shards | 3 | 0.08 | 0.11, with the proofs |
 | the builder codes each section again, and hashes its stripes | 4.7 | 0.13 | 0.11 |
-| three vouchers do the same | 14.1 | 0.40 | 0.43 |
-| members check their stripes, and read them back | 3.4 | 0.10 | 0.08 |
+| three vouchers do the same | 14.1 | 0.39 | 0.43 |
+| members check their stripes, and read them back | 3.4 | 0.09 | 0.08 |
 
-Coding a section of 200 KB runs at 566 MB a second, where its hashing alone allows 585. So **only fewer passes can make hashing cheaper,** and each of these is a safety check.
+Coding a section of 200 KB runs at 566 MB a second, where its hashing alone allows 605. So **only fewer passes can make hashing cheaper,** and each of these is a safety check.
 The rest of packs' two cores is moving 5.7 bytes for each saved one through TLS and TCP, fresh pages of memory, compressing, the disk, and waking threads.
+
+With packs of 128 MiB and the changes below, storage took 3.1 cores over a run of 75 s on a full machine. So it is at about twice its limit of 1.5, which counts the hashing above, 1 ms a MB for TLS and TCP, and the
+compressor, the disk and the signatures as measured.
 
 ## What was changed
 

@@ -13,7 +13,7 @@ The disk serves one request at a time. It writes 2.2 GB a second, and discards 2
 |---|---|---|
 | only takes batches | 1.0 to 1.6 | 68 to 96 |
 | reads 130 MB of shards for a builder | 1.0 to 1.6 | 70 to 88 |
-| writes 190 MB of stripes | 1.0 to 3.4 | 72 to 145 |
+| writes 190 MB of stripes | 1.0 to 3.4 | 72 to 145, until [second 58](#what-is-left) |
 | **releases segments, 0.6 to 1.9 GB** | **3.7 to 25** | **155 to 554** |
 
 All members release a pack's segments in the same second, since the log tells them at once. Each deletion sends discards of up to 55 MB, and a sync is three requests in a row, which each wait behind those.
@@ -28,6 +28,22 @@ All members release a pack's segments in the same second, since the log tells th
 | Writing real zeros | As much work for the disk as the discards |
 
 Shortening a file that somebody still reads would look like damage, and a backup does keep deleted files open. So each step first takes a lease, which Linux gives only on a file that nobody else has open.
+
+## What it gains
+
+| one run each | most MB discarded in a second | the disk's p99 for a write in those seconds, in ms |
+|---|---|---|
+| before: the second and third releases | 1,084; 1,873 | 6.2; up to 25 |
+| after: the second release, over six seconds | 306 | 0.8 to 1.1 |
+| after, with packs of 128 MiB: 23 seconds of releases | 273 | 0.7 to 2.8 |
+
+It costs 0.03 cores, and a descriptor for each file that waits. **Its gain at the bundles' p99 was not measured.** Other programs filled the machine in the later runs. Three pairs of 50 s on another machine met a host
+that kept the processors waiting for 518 to 1,078 s in each run, and both builds refused work in all six.
+
+## What is left
+
+In two runs with large packs, every write took 6 to 14 ms from second 58 on, with next to no discards. Each run then held about 12 GB that it had just written. Nothing in the guest explains it, and the likeliest cause
+is the host holding back a writer of too many dirty pages. With small packs, shards go within 15 s. A run of 75 s then had four such seconds. In one of them 869 MB were discarded, presumably for another program.
 
 ## Wrong guesses
 
