@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -22,6 +23,12 @@ const hugeHeap = 512 << 20
 // millisecond, runs through much code and data once, and would miss the TLB for each small page. It belongs at the start of a
 // process. Only speed depends on it (journal/huge-pages.md).
 func PreferHugePages() {
+	// The collections below have next to nothing to do. On many processors each would start as many threads, which wait for each other.
+	if procs := runtime.GOMAXPROCS(1); os.Getenv("GOMAXPROCS") == "" {
+		defer runtime.SetDefaultGOMAXPROCS()
+	} else {
+		defer runtime.GOMAXPROCS(procs)
+	}
 	adviseHeap()
 	debug.FreeOSMemory()
 	go collapseProgram() // which may have to read it from the disk
