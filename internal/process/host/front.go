@@ -6,6 +6,13 @@ import (
 	"harborline.example/harborline/internal/base/hugepage"
 )
 
+const (
+	// unusedShare is about what stacks and the gaps between objects add to a heap.
+	unusedShare = 0.1
+	// mostLead is the share of the huge pages that may be ready and unused.
+	mostLead = 1.0 / 8
+)
+
 // advised is nil unless PreferHugePages has had its way.
 var advised atomic.Pointer[front]
 
@@ -21,8 +28,8 @@ type front struct {
 	providing   atomic.Bool
 }
 
-// advance gets the pages that the heap could reach before the next call but one. Go cannot give back a page that it has never used,
-// so it gets none past the heap's goal.
+// advance gets the pages that the heap could reach before the next call but one. Go neither counts nor gives back a page that it has
+// never used. So it gets none past the heap's goal, and at most mostLead of all, which is under 1% of the process's memory.
 func (f *front) advance(heap heapState, rate float64) {
 	if f == nil || f.providing.Load() {
 		return
@@ -32,7 +39,7 @@ func (f *front) advance(heap heapState, rate float64) {
 		f.ready, f.held = min(f.ready, held), held
 	}
 	f.held = max(f.held, held)
-	reach := min(heap.goal*(1+unusedShare), heap.held+2*gcEvery.Seconds()*rate)
+	reach := min(heap.goal*(1+unusedShare), heap.held+min(2*gcEvery.Seconds()*rate, mostLead*float64(f.length)))
 	from, to := max(f.ready, held)&^(hugepage.Bytes-1), min((int(reach)-f.below+hugepage.Bytes-1)&^(hugepage.Bytes-1), f.length)
 	if reach <= heap.held || to <= from {
 		return
@@ -44,6 +51,3 @@ func (f *front) advance(heap heapState, rate float64) {
 		f.providing.Store(false)
 	}()
 }
-
-// unusedShare is about what stacks and the gaps between objects add to a heap.
-const unusedShare = 0.1

@@ -38,7 +38,7 @@ func TestTheHeapGetsRoomAtOnceOnlyWhereCollectionsAreDear(t *testing.T) {
 func TestTheFrontKeepsAheadOfTheHeapAndWithinItsGoal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var got [2]int
-		f := &front{below: 4 * megabyte, length: 128 * megabyte, provide: func(from, to int) { got = [2]int{from / megabyte, to / megabyte} }}
+		f := &front{below: 4 * megabyte, length: 512 * megabyte, provide: func(from, to int) { got = [2]int{from / megabyte, to / megabyte} }}
 		provided := func(held, goal, rate float64) [2]int {
 			got = [2]int{}
 			f.advance(heapState{held: held * megabyte, goal: goal * megabyte}, rate*megabyte)
@@ -48,10 +48,11 @@ func TestTheFrontKeepsAheadOfTheHeapAndWithinItsGoal(t *testing.T) {
 		require.Zero(t, provided(10, 100, 0), "an idle node")
 		require.Equal(t, [2]int{6, 16}, provided(10, 100, 20))
 		require.Zero(t, provided(10, 100, 20))
-		require.Equal(t, [2]int{16, 106}, provided(15, 99, 1000))
+		require.Equal(t, [2]int{16, 76}, provided(16, 99, 1000), "a burst that may end at once")
+		require.Equal(t, [2]int{76, 106}, provided(70, 99, 1000))
 		require.Zero(t, provided(105, 99, 1000))
 		require.Equal(t, [2]int{46, 56}, provided(50, 99, 20), "what Go has given back")
-		require.Equal(t, [2]int{56, 128}, provided(50, 1000, 1000))
-		require.Zero(t, provided(500, 1000, 1000), "past the huge pages")
+		require.Equal(t, [2]int{496, 512}, provided(500, 1000, 1000))
+		require.Zero(t, provided(600, 1000, 1000), "past the huge pages")
 	})
 }
