@@ -119,8 +119,19 @@ func (b *Bundles) groupOf(s *State) *group {
 	return b.groups[len(b.groups)-1]
 }
 
-func (g *group) waits(s *State) bool {
-	return g.open > 0 || slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
+// Settle forgets the chains that have reported by a final slot, so that Gap need not ask about them again.
+func (b *Bundles) Settle(final *State) {
+	for _, g := range b.groups {
+		if len(g.voting) > 0 && g.slot <= final.Slot && !g.isOwed(final) {
+			g.voting = nil
+		}
+	}
+}
+
+func (g *group) waits(s *State) bool { return g.open > 0 || g.isOwed(s) }
+
+func (g *group) isOwed(s *State) bool {
+	return slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
 }
 
 func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {

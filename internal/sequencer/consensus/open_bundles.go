@@ -27,6 +27,7 @@ func (b *openBundles) ObserveFinal(parent *ledger.State, block *wire.Block) {
 		b.Observe(parent, block)
 	}
 	b.observed[block.Header.Slot%maxDepth] = nil
+	b.all.Settle(parent)
 }
 
 func (b *openBundles) Expect(s *ledger.State, voting []wire.ChainID) {
