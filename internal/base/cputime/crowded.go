@@ -11,7 +11,7 @@ const (
 	crowdedPercent = 60
 	// Running blocks ahead adds up to a quarter to a machine's load, and shortens the slowest waits only while it is about half idle. So a
 	// machine has the slack for it until its load reaches lacksSlackPercent, and again from hasSlackPercent down.
-	lacksSlackPercent, hasSlackPercent = 62, 48
+	lacksSlackPercent, hasSlackPercent = 56, 44
 	// Under these, even a burst of all executors finds processors at once.
 	lacksSparePercent, hasSparePercent = 38, 30
 	// A machine that runs ahead glances at its load in between, so that a rush to rushPercent ends that soon. The bursts of
