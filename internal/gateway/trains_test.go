@@ -123,6 +123,13 @@ func (w *world) underLoad() (l *trainLog, beats int) {
 	return l, int((w.Elapsed() - began) / w.Network.Params.SlotInterval())
 }
 
+func TestAQuickTrainUnderLoadTakesOneVote(t *testing.T) {
+	w := newWorld(t, shippedSlots)
+	l, beats := w.underLoad()
+	require.Greater(t, len(l.blocks), 5*beats/2, "its verdicts and decisions have blocks of their own")
+	require.InDelta(t, beats, len(l.voted), float64(beats)/10)
+}
+
 func TestATrainThatOutlastsItsBeatHoldsUpNoTransaction(t *testing.T) {
 	w := newWorld(t, shippedSlots)
 	w.Conditions.Delay, w.WorkTime = 2*time.Millisecond, time.Millisecond

@@ -62,7 +62,7 @@ func (e *Engine) vote(now time.Time) {
 		if c == nil || c != r.proposed || (view == e.view && !e.extendsLog(c.block.Header.Parent)) || !e.proves(r, c, now) {
 			break
 		}
-		if last = view; !c.train.More || e.pace.opensTrain(c) || r.hasVoters() {
+		if last = view; !c.train.More || r.hasVoters() || e.pace.leavesTrain(c, now) {
 			e.notarize(view)
 		}
 	}

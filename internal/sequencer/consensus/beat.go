@@ -62,6 +62,7 @@ func (e *Engine) SignsAhead(branch []Backed) bool {
 func (p *pacemaker) committed(c, parent *candidate) {
 	p.load.Observe(c.block, p.cfg.Network.Params)
 	p.settleMode() // with the beat, which followers are told now
+	p.timeTrain(c, parent)
 	p.trains.bundles.ObserveFinal(parent.state, c.block)
 	p.crowding.lag.observe(c.block, p.beat(), p.mode.paced && p.mode != far, p.cfg.Network.Params)
 	if len(c.block.Body.Batches) == 0 && (parent.train.More || c.train.More) {

@@ -9,13 +9,15 @@ import "time"
 // its proposal, and holds for all of them (wire.Train).
 type mode struct {
 	name string
-	// paced says that batches come once a beat, and keep to a train's first block, which has a vote of its own.
+	// paced says that batches come once a beat, and keep to a train's first block.
 	paced bool
 	// hints says that batches are proposed while they are being stored, and ahead that chains run blocks before those are final.
 	hints, ahead bool
 	// A block with batches comes at least rest after the last one, or restIfAll if every gateway's is there. It waits up to
 	// gather for the reports on its parent, and up to gatherLate for a gateway.
 	rest, restIfAll, gather, gatherLate eighths
+	// Its vote waits up to verdicts for the rest of its train.
+	verdicts eighths
 }
 
 // eighths is a share of the beat.
@@ -30,7 +32,7 @@ var (
 	sparing = &mode{name: "sparing", gather: 3, gatherLate: 3}
 	// In a whole train, every chain runs each block that a bundle waits for. It can wait longer for a gateway, since the vote
 	// could not leave before the certificates anyway.
-	whole = &mode{name: "whole", paced: true, hints: true, ahead: true, rest: 6, restIfAll: 4, gather: 3, gatherLate: 5}
+	whole = &mode{name: "whole", paced: true, hints: true, ahead: true, rest: 6, restIfAll: 4, gather: 3, gatherLate: 5, verdicts: 6}
 	// A thrifty train is a single block, whose verdicts go with the next beat's batches. Nothing runs twice.
 	thrifty = &mode{name: "thrifty", paced: true, rest: 6, restIfAll: 6, gather: 3, gatherLate: 3}
 	// Sequencers that are further apart than their slots save every hop that they can, whatever that costs the executors.

@@ -13,8 +13,9 @@ import (
 // when the verdicts on those have come, and a third with the decisions that the verdicts allow. That is a train. Each wait is
 // bounded, and whatever misses its block calls for another.
 //
-// Under load a block with batches has a vote of its own, so transactions wait for no verdict. What runs ahead of the votes, and how
-// long a block waits, depends on the mode (mode.go).
+// One vote for a whole train spares every chain a second final slice, with its root, sync and signature. But where trains are slow,
+// a block with batches has a vote of its own, so transactions wait for no verdict. What runs ahead of the votes, and how long a block
+// waits, depends on the mode (mode.go).
 const (
 	// maxTrain leaves room for one late verdict.
 	maxTrain = 4
@@ -30,6 +31,8 @@ type trains struct {
 	supplied time.Time                 // when the newest of those was seen
 	misses   map[wire.ChainID]int      // in a row, while this node led
 	ran      map[wire.ChainID]wire.Ran // each chain's last word
+	opened   time.Time                 // when the first block of the last final train was seen
+	slow     bool                      // that train took longer than its batches could wait
 	waiting  bool                      // this node's block has been called for, and waits for more
 }
 
@@ -73,6 +76,22 @@ func (p *pacemaker) answerTime(c *candidate, chain wire.ChainID) time.Duration {
 // opensTrain reports whether a block begins a train under load.
 func (p *pacemaker) opensTrain(c *candidate) bool {
 	return p.mode.paced && len(c.block.Body.Batches) > 0
+}
+
+// leavesTrain reports whether a block's batches wait no longer for the rest of their train.
+func (p *pacemaker) leavesTrain(c *candidate, now time.Time) bool {
+	return p.opensTrain(c) && (p.trains.slow || p.reached(now, c.seen.Add(p.mode.verdicts.of(p.beat()))))
+}
+
+// timeTrain takes each slot.
+func (p *pacemaker) timeTrain(c, parent *candidate) {
+	t := &p.trains
+	if parent.train.More && (!c.train.More || p.opensTrain(c)) {
+		t.slow = c.seen.Sub(t.opened) > p.mode.verdicts.of(p.beat())
+	}
+	if c.place == 0 {
+		t.opened = c.seen
+	}
 }
 
 // endsTrain is when a voter stops waiting for the block that was to follow another.
