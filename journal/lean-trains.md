@@ -3,6 +3,8 @@
 **Problem.** At `peak`, [thrifty trains](trains-at-peak.md) gave the p99 of the fixed beat, and the target was 0.8 times that. [The first table](where-the-time-goes.md) showed that whole trains last a whole beat, and so run into each other.
 Between machines it was worse: a train took 30 ms and held two beats' batches back, so bundles took 99, 167 where 9e40df52 took 77, 126. **The target at the peak is still missed.**
 
+Lean trains have since [lost their paired runs, and are gone](modes-and-paired-trains.md).
+
 **Method.** Times are p50, p99 in ms, of single runs with 6 s of load on 32 vCPUs. Only figures in one table are of one machine, and a machine's speed drifted by a tenth within minutes.
 Storage made no packs unless it says so. The commit "Keep the variants of trains that were tried" has the switches.
 
