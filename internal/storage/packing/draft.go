@@ -134,8 +134,12 @@ func (c *Core) dropDrafts() {
 	c.host.NeedRoom(c.ticks < c.drafts.crampedUntil)
 }
 
-// noteSigner follows a member's first receipt for an offer. Nobody needs the draft once all have their stripes.
+// noteSigner follows a member's first receipt for an offer. The others then get a whole turn. Nobody needs the draft once all have their
+// stripes.
 func (c *Core) noteSigner(r *lot, o *offer) {
+	if o.turn == r.turn && c.isVouched(o) {
+		r.waited = 0
+	}
 	if r.movedAt = c.ticks; o.draft != nil && o.signers() == len(o.receipts) {
 		c.discard(o.draft)
 	}

@@ -1,6 +1,7 @@
 package packing_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -145,4 +146,46 @@ func TestAMissingReceiptCostsTheWaitOnceForAllOpenLots(t *testing.T) {
 		r.Run(3 * time.Second)
 	}
 	require.NoError(t, r.packedWithin(2*time.Minute))
+}
+
+func TestPacksDoWithoutAMemberThatIsSlowerThanTheLog(t *testing.T) {
+	const long = 24 * time.Second
+	r := newRig(t, 12, short, inZones, func(n *sim.Node) { n.Archiving.Packing.PackBytes, n.Archiving.Packing.Patience = 1000, long })
+	slow := r.nodes[5]
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if chunk, is := m.(*wire.FoundChunk); is && to == slow {
+			late := *chunk
+			late.Data = bytes.Clone(chunk.Data)
+			r.After(8*time.Second, func() { to.Deliver(from.ID, &late) })
+			return nil
+		}
+		return m
+	}
+	for r.Elapsed() < 3*long {
+		r.save(1, 1000)
+		r.Run(time.Second)
+	}
+	require.Less(t, sum("packs_lag_seconds", r.nodes[0]), 2.0)
+	require.EqualValues(t, 6, r.packs[len(r.packs)-1].Pack.Coding.Needed)
+}
+
+func TestPacksDoWithoutAMemberWhoseReceiptsHaveExpired(t *testing.T) {
+	r := newRig(t, 12)
+	liar := r.nodes[5]
+	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if offers, is := m.(*wire.PackOffers); is && from == liar {
+			for i := range offers.Offers {
+				o := &offers.Offers[i]
+				o.Receipt = &wire.PackReceipt{Until: 1}
+				o.Receipt.Index, o.Receipt.Signature = 5, liar.Key.Sign(o.Pack.ReceiptDigest(r.Network, 1))
+			}
+		} else if _, is := m.(*wire.PackCertificate); is && from == liar {
+			return nil
+		}
+		return m
+	}
+	r.save(1, 1000)
+	r.Run(5 * time.Second)
+	r.save(1, 1000)
+	r.awaitPacked()
 }

@@ -231,10 +231,14 @@ func (c *Core) renewReceipts() {
 	}
 }
 
+func (c *Core) isFresh(r wire.PackReceipt) bool {
+	newest, life := c.receiptLife()
+	return r.Until > newest+life/4
+}
+
 // certificate returns nil unless enough receipts have time left.
 func (c *Core) certificate(o *offer) *wire.PackCertificate {
-	newest, life := c.receiptLife()
-	fresh := slices.DeleteFunc(slices.Clone(o.receipts), func(r wire.PackReceipt) bool { return r.Until <= newest+life/4 })
+	fresh := slices.DeleteFunc(slices.Clone(o.receipts), func(r wire.PackReceipt) bool { return !c.isFresh(r) })
 	if len(fresh) < pack.Signers(c.members(), o.pack.Coding.Needed) {
 		return nil
 	}

@@ -46,6 +46,9 @@ func (c *Core) copierFor(o *offer, member uint8) (copier uint8, found bool) {
 		return 0, false
 	}
 	rank, _ := slices.BinarySearch(c.inZone(all, builder), builder)
+	if near = slices.DeleteFunc(near, c.isSpared); len(near) == 0 {
+		return 0, false
+	}
 	return near[rank%len(near)], true
 }
 
@@ -54,12 +57,13 @@ func (c *Core) copierFor(o *offer, member uint8) (copier uint8, found bool) {
 func (c *Core) checkers(o *offer) []uint8 {
 	builder := c.builderOf(o.pack.First, o.turn)
 	all, order := c.present(builder), []uint8{builder}
+	able := slices.DeleteFunc(slices.Clone(all), c.isSpared)
 	for _, member := range all {
 		if copier, found := c.copierFor(o, member); found && copier == member && len(order) < c.members().Liars {
 			order = append(order, member)
 		}
 	}
-	for _, member := range slices.Concat(c.inZone(all, builder), all) {
+	for _, member := range slices.Concat(c.inZone(able, builder), able, all) {
 		if !slices.Contains(order, member) {
 			order = append(order, member)
 		}

@@ -1,6 +1,7 @@
 package packing
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/harborline/internal/base/spans"
@@ -14,8 +15,8 @@ import (
 const (
 	// A member is absent once it has not said for silentTicks that it signs.
 	silentTicks = 3 * ticksPerSecond
-	// After a member has withheld a receipt, packs do without one for grudge times the patience. A liar can thus have only so few
-	// packs stored twice.
+	// Once late receipts of one member have cost the patience, packs do without one for grudge times as long. A liar can thus have only
+	// so few packs stored twice.
 	grudge = 30
 	// The patience must suit the slowest network. Where there is reason to expect a quick step, it is hurry times shorter.
 	hurry = 8
@@ -27,7 +28,12 @@ type turns struct {
 	epoch   uint32 // of the storage nodes whose signatures they have
 	peers   [wire.MaxMembers]peer
 
-	lowerUntil  int       // the tick before which no pack needs every member
+	lowerUntil int      // the tick before which no pack needs every member
+	trailer    uint8    // the member who has brought that about
+	countedAt  struct { // the first lot, when delays were last counted
+		first   wire.Slot
+		endedAt int
+	}
 	certifiedAt int       // the tick in which a certificate was last sent
 	certified   wire.Slot // the first of its pack
 	due, news   bool
@@ -46,6 +52,7 @@ func (t *turns) all() []*lot {
 type peer struct {
 	heardAt, signedAt int // the ticks of its last message, and of its last word that it signs; zero if there was none
 	missed            int // the ticks of its absences, less those of its presence since
+	delayed           int // the ticks by which packs have fallen behind while they waited for its receipts alone
 	zone              string
 	forgedAt          int
 	lacks, holds      spans.Set[wire.Slot]
@@ -89,6 +96,41 @@ func (c *Core) countAbsences() {
 	}
 }
 
+// countDelays runs at each tick in which packs can be made. Each ordered pack wins back the time that its lot took to fill, so only a
+// member that is slower than the log runs up a count, and not one that is merely the slowest in a backlog.
+func (c *Core) countDelays() {
+	t := &c.turns
+	won := math.MaxInt
+	if len(t.lots) > 0 {
+		if first := t.lots[0]; first.endedAt != 0 || first.first == t.countedAt.first { // or it was complete before the start
+			won = max(first.endedAt-t.countedAt.endedAt, 0)
+		}
+		t.countedAt.first, t.countedAt.endedAt = t.lots[0].first, t.lots[0].endedAt
+	}
+	var awaited wire.MemberSet
+	for _, r := range t.lots {
+		for _, o := range r.offers {
+			if members := c.unsigned(o); len(members) == 1 && !slices.ContainsFunc(r.offers, c.isSigned) {
+				awaited.Add(members[0])
+			}
+		}
+	}
+	for member := range uint8(c.members().Size()) {
+		p := &t.peers[member]
+		if p.delayed = max(p.delayed-won, 0); !awaited.Has(member) {
+			continue
+		} else if p.delayed++; p.delayed >= c.patience {
+			t.lowerUntil, t.trailer = c.ticks+grudge*c.patience, member
+		}
+	}
+}
+
+// isSpared reports whether a member is so slow that others build and verify in its place.
+func (c *Core) isSpared(member uint8) bool {
+	t := &c.turns
+	return t.peers[member].delayed > max(c.patience/hurry, silentTicks) || (c.ticks < t.lowerUntil && member == t.trailer)
+}
+
 // coding is that of a pack which can be certified now. Packs wait for a short absence. They do without one member at most, since
 // lower rates save little over the shards.
 func (c *Core) coding() (_ wire.Coding, possible bool) {
@@ -107,38 +149,31 @@ func (c *Core) coding() (_ wire.Coding, possible bool) {
 
 func (c *Core) fewestSigners() int { return max(c.members().Size()-1, pack.Signers(c.members(), 1)) }
 
-func (c *Core) needsAll(o *offer) bool {
-	return pack.Signers(c.members(), o.pack.Coding.Needed) == c.members().Size()
-}
-
 // passTime ends the turns that have had their time. Each is longer than the last, so that one is long enough for a slow network.
 func (c *Core) passTime() {
-	coding, possible := c.coding()
-	if !possible {
+	if _, possible := c.coding(); !possible {
 		return
 	}
+	c.countDelays()
+	coding, _ := c.coding()
 	anyAbsent, begun, queued := len(c.absent()) > 0, len(c.begun()), false
 	for i, r := range c.turns.lots {
 		ticks := c.ticksFor(i, queued || i >= begun)
 		moves := r.movedAt != 0 && c.ticks-r.movedAt < c.patience/hurry
 		queued = queued || moves
-		if r.last == 0 || slices.ContainsFunc(r.offers, func(o *offer) bool { return c.certificate(o) != nil || (i >= renewedLots && c.isSigned(o)) }) {
+		if r.last == 0 || slices.ContainsFunc(r.offers, c.isSigned) {
 			continue
 		}
 		for _, o := range r.offers {
-			if c.isLost(o) { // so nobody has withheld a receipt
-				continue
-			} else if o.age += ticks; ticks > 0 && o.age == c.patience && c.isVouched(o) && c.needsAll(o) {
-				c.turns.lowerUntil = c.ticks + grudge*c.patience
-			}
+			o.age += ticks
 		}
 		r.waited += ticks
-		switch o := r.offerOf(r.turn); {
+		switch o, builder := r.offerOf(r.turn), c.builderOf(r.first, r.turn); {
 		case r.waited > c.patience*(1+int(r.turn)),
-			o == nil && c.isAbsent(c.builderOf(r.first, r.turn)),
+			o == nil && (c.isAbsent(builder) || c.isSpared(builder)),
 			o != nil && r.waited > silentTicks && c.isLost(o),
 			// Packs have waited long enough for one member, and so each lot need not.
-			o != nil && o.pack.Coding.Needed > coding.Needed && (anyAbsent || (c.isVouched(o) && !moves && !c.isSigned(o))):
+			o != nil && o.pack.Coding.Needed > coding.Needed && (anyAbsent || (c.isVouched(o) && !moves && len(c.unsigned(o)) == 1)):
 			r.begin(r.turn + 1)
 		}
 	}
@@ -164,8 +199,19 @@ func (c *Core) ticksFor(at int, queued bool) int {
 
 func (c *Core) hasVouchers(r *lot) bool { return slices.ContainsFunc(r.offers, c.isVouched) }
 
+// unsigned lists the members whose receipts an offer lacks. One that has expired counts only in a lot that is too late for renewals.
+func (c *Core) unsigned(o *offer) (members []uint8) {
+	renewed := slices.IndexFunc(c.turns.lots, func(r *lot) bool { return r.first == o.pack.First }) < renewedLots
+	for member, r := range o.receipts {
+		if r.Until == 0 || (renewed && !c.isFresh(r)) {
+			members = append(members, uint8(member))
+		}
+	}
+	return members
+}
+
 func (c *Core) isSigned(o *offer) bool {
-	return o.signers() >= pack.Signers(c.members(), o.pack.Coding.Needed)
+	return len(o.receipts)-len(c.unsigned(o)) >= pack.Signers(c.members(), o.pack.Coding.Needed)
 }
 
 // isLost reports whether nobody has a draft of an offer, as after its builder's restart, and too few have stripes to rebuild it.
