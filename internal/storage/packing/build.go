@@ -101,9 +101,12 @@ func (c *Core) needs(b *build) bool {
 
 func (c *Core) startBuild(b *build, coding wire.Coding) {
 	b.group, b.lastLoss, b.next, b.began = c.group, c.cfg.Network.LastLoss(), b.of.first, c.cfg.Now()
-	b.draft = c.newDraft(0, int(coding.Shards), memoryQuarters)
-	var err error
-	if b.builder, err = pack.NewBuilder(coding, b.draft.add); err != nil {
+	b.draft = c.newDraft(0, int(coding.Needed))
+	parity, err := pack.NewParity(coding)
+	if b.draft.parity = &parity; err == nil {
+		b.builder, err = pack.NewBuilder(coding, b.draft.add)
+	}
+	if err != nil {
 		c.endBuild(b, err)
 		return
 	}

@@ -111,24 +111,24 @@ func (c *Core) readChunk(p *wire.Pack, at pack.Address, member uint8, done chunk
 		c.cfg.After(0, func() { done(nil, false) })
 		return
 	}
-	chunk, found := d.inMemory(at)
-	if found && member != c.position { // whose answer is encoded at once
-		done(&chunk, false)
-		return
-	} else if found {
-		chunk.Data = bytes.Clone(chunk.Data)
-		c.cfg.After(0, func() { done(&chunk, false) })
-		return
-	}
+	var chunk pack.Checked
 	var err error
-	c.cfg.Work(func() { chunk, err = d.inFile(at) }, func() {
+	end := func() {
 		if err != nil {
 			c.discard(d)
 			done(nil, false)
 		} else {
 			done(&chunk, false)
 		}
-	})
+	}
+	if row := d.inMemory(at.Row); row == nil {
+		c.cfg.Work(func() { chunk, err = d.inFile(at) }, end)
+	} else if chunk, err = d.chunk(at, row, c.drafts.scratch); member != c.position { // whose answer is encoded at once
+		end()
+	} else {
+		chunk.Data = bytes.Clone(chunk.Data)
+		c.cfg.After(0, end)
+	}
 }
 
 // gathering gets some data chunks of one row from their holders, or else any chunks that rebuild them.

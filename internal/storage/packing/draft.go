@@ -18,9 +18,6 @@ import (
 const (
 	// lingerTicks is how long a draft outlasts its offer, for a member that is still copying its stripe.
 	lingerTicks = 4 * ticksPerSecond
-	// A draft of every stripe has memory for memoryQuarters of packBytes, which holds a pack at half the rate. One of a single stripe
-	// has memory for stripeQuarters.
-	memoryQuarters, stripeQuarters = 9, 3
 	// spareTicks is how long buffers wait for the next draft. Fresh memory costs more than filling it.
 	spareTicks = 120 * ticksPerSecond
 )
@@ -29,12 +26,13 @@ var errNoRoom = errors.New("the disk has no room for a draft")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// draft has the chunks of some stripes, row by row. Those that its memory cannot hold go to a file, which is not synced, and which a
-// start deletes.
+// draft has the chunks of one stripe, or of all data stripes, row by row. It then makes each parity chunk as that is asked for. The rows that
+// its memory cannot hold go to a file, which is not synced, and which a start deletes.
 type draft struct {
-	first uint8 // stripe
-	width int   // the number of stripes
-	size  int64
+	first  uint8 // stripe
+	width  int   // the number of stripes
+	size   int64
+	parity *pack.Parity // nil for one stripe
 
 	buffers *buffers
 	memory  uint64   // that it may still take
@@ -57,6 +55,7 @@ type drafts struct {
 	made, madeAt int      // their number, and the tick of the last
 	served       []*draft // each has every stripe
 	buffers      buffers
+	scratch      []byte // for a parity chunk
 	// crampedUntil is the tick up to which the next pack counts as lacking room on the disk.
 	crampedUntil int
 }
@@ -92,11 +91,12 @@ func (c *Core) draftsDir() string { return c.cfg.FS.PathJoin(c.cfg.Dir, node.Dra
 
 func (c *Core) clearDrafts() error { return c.cfg.FS.RemoveAll(c.draftsDir()) }
 
-func (c *Core) newDraft(first uint8, width int, quarters uint64) *draft {
+// newDraft gives it the memory for a pack whose last slot is large.
+func (c *Core) newDraft(first uint8, width int) *draft {
 	all := &c.drafts
 	all.made, all.madeAt = all.made+1, c.ticks
 	return &draft{
-		first: first, width: width, buffers: &all.buffers, memory: c.packBytes / 4 * quarters,
+		first: first, width: width, buffers: &all.buffers, memory: c.packBytes + c.packBytes/4,
 		fs: c.cfg.FS, path: c.cfg.FS.PathJoin(c.draftsDir(), fmt.Sprint(all.made)),
 	}
 }
@@ -160,13 +160,23 @@ func (c *Core) discard(d *draft) {
 	}
 }
 
-// inMemory returns a chunk of a finished draft, unless that is in the file. Its data is only lent, until the event ends.
-func (d *draft) inMemory(at pack.Address) (_ pack.Checked, found bool) {
-	column := int(at.Stripe - d.first)
-	if i := at.Row*d.width + column; i < len(d.chunks) {
-		return d.provers[column].Own(at.Row, d.chunks[i]), true
+// inMemory returns a row's data chunks, unless they are in the file. They are only lent, until the event ends.
+func (d *draft) inMemory(row int) [][]byte {
+	if row*d.width >= len(d.chunks) {
+		return nil
 	}
-	return pack.Checked{}, false
+	return d.chunks[row*d.width:][:d.width]
+}
+
+// chunk returns one of a finished draft of every stripe, given the data of its row. The node has worked out the pack's root from those
+// very bytes.
+func (d *draft) chunk(at pack.Address, row [][]byte, buffer []byte) (_ pack.Checked, err error) {
+	if int(at.Stripe) < d.width {
+		buffer = row[at.Stripe]
+	} else {
+		buffer, err = d.parity.Chunk(row, at.Stripe, buffer)
+	}
+	return d.provers[at.Stripe].Own(at.Row, buffer), err
 }
 
 // The other methods of a draft belong in a Work.
@@ -186,10 +196,13 @@ func (d *draft) add(at pack.Address, data []byte) (err error) {
 	length := uint64(len(data))
 	if at.Stripe < d.first || int(at.Stripe-d.first) >= d.width {
 		return nil
-	} else if d.size += int64(length); length < d.memory {
+	} else if at.Stripe == d.first && length*uint64(d.width) >= d.memory {
+		d.memory = 0
+	}
+	if d.size += int64(length); d.memory > 0 {
 		d.memory, d.chunks = d.memory-length, append(d.chunks, d.buffers.copyOf(data))
 		return nil
-	} else if d.memory = 0; length > d.spare {
+	} else if length > d.spare {
 		return errNoRoom
 	}
 	if d.file == nil {
@@ -206,27 +219,35 @@ func (d *draft) add(at pack.Address, data []byte) (err error) {
 }
 
 func (d *draft) finish(built *pack.Built) {
-	d.pack, d.trees = built.Pack, built.Trees[d.first:][:d.width]
+	if d.pack, d.trees = built.Pack, built.Trees; d.parity == nil {
+		d.trees = d.trees[d.first:][:1]
+	}
 	for i := range d.trees {
 		d.provers = append(d.provers, d.trees[i].Prover())
 	}
 }
 
-// inFile reads a chunk of a finished draft. The node has worked out the pack's root from the very bytes that it wrote, so only its disk can
-// have changed them, and a checksum takes the place of the root.
+// inFile is chunk for a row in the file. Only the disk can have changed that, so checksums take the place of the root.
 func (d *draft) inFile(at pack.Address) (pack.Checked, error) {
 	file, err := d.fs.Open(d.path)
 	if err != nil {
 		return pack.Checked{}, err
 	}
 	defer file.Close()
-	data, column := make([]byte, pack.ChunkLength(&d.pack, at.Row)), int(at.Stripe-d.first)
-	i := (at.Row-pack.Rows(&d.pack))*d.width + column + len(d.sums) // counted from the end, since the loop may discard the other chunks
-	_, err = io.ReadFull(io.NewSectionReader(file, int64(i)*pack.ChunkBytes, int64(len(data))), data)
-	if err == nil && crc32.Checksum(data, castagnoli) != d.sums[i] {
-		err = errDamaged
+	row := make([][]byte, d.width)
+	first := len(d.sums) - (pack.Rows(&d.pack)-at.Row)*d.width // counted from the end, since the loop may discard the other rows
+	for i := range row {
+		if i != int(at.Stripe) && int(at.Stripe) < d.width {
+			continue
+		}
+		row[i] = make([]byte, pack.ChunkLength(&d.pack, at.Row))
+		if _, err := io.ReadFull(io.NewSectionReader(file, int64(first+i)*pack.ChunkBytes, pack.ChunkBytes), row[i]); err != nil {
+			return pack.Checked{}, err
+		} else if crc32.Checksum(row[i], castagnoli) != d.sums[first+i] {
+			return pack.Checked{}, errDamaged
+		}
 	}
-	return d.provers[column].Own(at.Row, data), err
+	return d.chunk(at, row, nil)
 }
 
 // stripeReader reads a finished draft of one stripe.

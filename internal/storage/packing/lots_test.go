@@ -189,3 +189,32 @@ func TestPacksDoWithoutAMemberWhoseReceiptsHaveExpired(t *testing.T) {
 	r.save(1, 1000)
 	r.awaitPacked()
 }
+
+func TestAStartWaitsOutItsReceiptsOnlyIfALotHasEnded(t *testing.T) {
+	for batches, waits := range map[int]bool{2: false, 3: true} {
+		t.Run(fmt.Sprint(batches), func(t *testing.T) {
+			r := newRig(t, 4, short)
+			r.Filter = dropping[*wire.PackCertificate]
+			r.save(batches, 100_000)
+			r.Run(10 * time.Second)
+			n, answers, newest := r.nodes[0], 0, wire.Slot(0)
+			r.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.PackCertificate:
+					return nil
+				case *wire.FoundSlice:
+					if to == n && answers < 4 {
+						answers, newest = answers+1, max(newest, m.Header.Slot)
+					}
+				case *wire.Packed:
+					if to == n { // so it cannot tell whether a slot after its start has ordered a pack
+						m.Slot = min(m.Slot, newest)
+					}
+				}
+				return m
+			}
+			r.restart(n)
+			require.Equal(t, !waits, r.RunUntil(20*time.Second, n.Core.Ready))
+		})
+	}
+}

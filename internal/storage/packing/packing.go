@@ -32,6 +32,7 @@ import (
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/core/retrieval"
+	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -113,6 +114,7 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
 		rangeSlots: pace.Range(), patience: int(cmp.Or(pace.Patience, usualPatience) / TickEvery),
 		packBytes: cmp.Or(pace.PackBytes, usualPackBytes), verifying: map[*offer]bool{}, shelving: map[wire.Pack]bool{},
+		drafts:  drafts{scratch: make([]byte, pack.ChunkBytes)},
 		catalog: catalog{told: map[uint8][]wire.CatalogEntry{}}, chunks: newChunks(cfg), reads: newReads(),
 		queue: queue{byChunk: map[rowOf]*chunkRead{}}, scrub: scrub{askedAt: map[wire.Slot]int{}},
 	}

@@ -69,7 +69,7 @@ func (c *Core) shelve(p *wire.Pack, pace func() pace, fill func(*draft, func(err
 				end(false, err)
 				return
 			}
-			d := c.newDraft(c.position, 1, stripeQuarters)
+			d := c.newDraft(c.position, 1)
 			fill(d, func(err error) {
 				brake := c.brake(pace().ofStripe(p.Coding.Needed, writeShare))
 				c.cfg.LongWork(func() {

@@ -62,7 +62,7 @@ func TestPacksGoOnWhenWaitingShardsHaveTakenTheRoomOfTheirDraft(t *testing.T) {
 	})
 	t.Run("it does not, so the shards leave for the archives", func(t *testing.T) {
 		r := newRigUnder(t, wire.RollingRules, 4, func(n *sim.Node) { n.Archiving.Packing.RangeSlots, n.Archiving.Packing.PackBytes = 128, 64<<10 })
-		r.packOnDisksOf(reserved + 18<<20)
+		r.packOnDisksOf(reserved + 12<<20)
 		require.True(t, slices.ContainsFunc(r.nodes, func(n *sim.Node) bool { return isArchived(n, r.batches[1]) }))
 	})
 }
