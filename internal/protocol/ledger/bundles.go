@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 type Bundles struct {
 	byID   map[wire.ID]*bundle
 	groups []*group // by ascending slot
+	// unsettled are those that may still wait. They are few, and the others have long left the cache.
+	unsettled []*group
 
 	counted []*bundle // of each verdict in the block that is being observed
 }
@@ -114,24 +117,22 @@ func (b *Bundles) Expect(s *State, voting []wire.ChainID) {
 // groupOf returns a slot's group, or a later one.
 func (b *Bundles) groupOf(s *State) *group {
 	if len(b.groups) == 0 || b.groups[len(b.groups)-1].slot < s.Slot {
-		b.groups = append(b.groups, &group{slot: s.Slot, time: s.Time})
+		g := &group{slot: s.Slot, time: s.Time}
+		b.groups, b.unsettled = append(b.groups, g), append(b.unsettled, g)
 	}
 	return b.groups[len(b.groups)-1]
 }
 
-// Settle forgets the chains that have reported by a final slot, so that Gap need not ask about them again.
+// Settle takes each final state, so that Gap need not ask again about the slots that have all their verdicts by then.
 func (b *Bundles) Settle(final *State) {
-	for _, g := range b.groups {
-		if len(g.voting) > 0 && g.slot <= final.Slot && !g.isOwed(final) {
-			g.voting = nil
-		}
-	}
+	b.unsettled = slices.DeleteFunc(b.unsettled, func(g *group) bool {
+		mayGrow := g.slot > final.Slot || g == b.groups[len(b.groups)-1]
+		return !mayGrow && (!g.waits(final) || g.slot+final.registry.Params.Deadline < final.Slot)
+	})
 }
 
-func (g *group) waits(s *State) bool { return g.open > 0 || g.isOwed(s) }
-
-func (g *group) isOwed(s *State) bool {
-	return slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
+func (g *group) waits(s *State) bool {
+	return g.open > 0 || slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
 }
 
 func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
@@ -153,22 +154,31 @@ func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
 // time that the first call which waits for the bundle runs out of patience. They do the same for a chain that is late with a
 // report, before it counts as lagging.
 func (b *Bundles) Gap(s *State) time.Duration {
-	params, gap := s.registry.Params, s.LeastGap()
-	interval, quick := params.SlotInterval(), max(params.Patience/UsualTrain, 2*UsualTrain)
-	late := s.lateFor()
-	for _, g := range b.groups {
-		if g.slot+quick > s.Slot {
-			break
+	gap := s.LeastGap()
+	for _, g := range b.unsettled {
+		if owed := g.repayment(s); owed > gap && g.waits(s) {
+			gap = owed
 		}
-		age := s.Slot + 1 - g.slot
-		if age > params.Deadline || (!g.waits(s) && !slices.Contains(late, g.slot)) {
-			continue
+	}
+	for _, slot := range s.lateFor() {
+		if at, found := slices.BinarySearchFunc(b.groups, slot, func(g *group, slot wire.Slot) int { return cmp.Compare(g.slot, slot) }); found {
+			gap = max(gap, b.groups[at].repayment(s))
 		}
-		owed := time.Duration(age) * interval
-		if age < params.Patience {
-			owed = time.Duration(params.Patience) * interval * time.Duration(age-quick) / time.Duration(params.Patience-quick)
-		}
-		gap = max(gap, min(g.time.Add(owed).Std().Sub(s.Time.Std()), interval*3/2))
 	}
 	return gap
+}
+
+// repayment is the gap after a slot that a group needs if it still waits.
+func (g *group) repayment(s *State) time.Duration {
+	params := &s.registry.Params
+	interval, quick := params.SlotInterval(), max(params.Patience/UsualTrain, 2*UsualTrain)
+	age := s.Slot + 1 - g.slot
+	if g.slot+quick > s.Slot || age > params.Deadline {
+		return 0
+	}
+	owed := time.Duration(age) * interval
+	if age < params.Patience {
+		owed = time.Duration(params.Patience) * interval * time.Duration(age-quick) / time.Duration(params.Patience-quick)
+	}
+	return min(g.time.Add(owed).Std().Sub(s.Time.Std()), interval*3/2)
 }

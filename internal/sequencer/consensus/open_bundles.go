@@ -7,7 +7,7 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// openBundles is a ledger.Bundles that remembers its last Gap. Every turn asks for that, and it takes a walk over a deadline's slots.
+// openBundles is a ledger.Bundles that remembers its last Gap, since every turn asks for that.
 type openBundles struct {
 	all   ledger.Bundles
 	after *ledger.State // nil once all has changed
