@@ -71,8 +71,8 @@ Storing slows too, so the one disk is the suspect. That was not traced.
 
 ## The sequencers' own cost
 
-Of 1.66 cores in one profile, 0.35 write to links, 0.27 read and decode, 0.21 check signatures, and 0.11 rebuild or build blocks. The only waste of any size was 0.05: the gap after a block asked again about every chain
-of the last 200 slots. It now forgets those that have reported. That was not timed by itself.
+Of 1.66 cores in one profile, 0.35 write to links, 0.27 read and decode, 0.21 check signatures, and 0.11 rebuild or build blocks. The only waste of any size was 0.05: the gap after a block looked at each
+of the last 200 slots, which had left the cache. It now looks only at those that still wait, 2 to 4 in a simulated load. `BenchmarkSlot` cannot show that, since some of its made-up bundles stay open, and it was not timed otherwise.
 
 ## Wrong guesses
 
@@ -83,4 +83,5 @@ of the last 200 slots. It now forgets those that have reported. That was not tim
 
 - **Running ahead costs by the process.** By the table, each chain that does so costs about 0.1 cores, and each further slot in a beat about 0.5 in the sequencers alone. A typical p99 of 65 needs 4 cores more.
 - **The last report comes about 12 ms after its block is final** (inferred from the paired trains' cycle). Until that halves, a beat has room for one round of final reports, and a shorter beat only queues.
-- **Not tried:** a paired train whose first block has its own vote, and whose second goes under the next beat's. Its reports would keep their 19 ms. An [earlier try](trains-at-peak.md#what-lost) had a beat of 20, at which it could gain only 4.
+- **Built, but not timed on a calm machine:** a paired train whose first block has its own vote, and whose second goes under the next beat's, so that reports keep their 19 ms. It is `F` in the commit "Keep paired trains with two votes".
+  On an overloaded machine it was no quicker than thrifty trains, on 0.2 more cores. An [earlier try](trains-at-peak.md#what-lost) had a beat of 20, at which it could gain only 4.
