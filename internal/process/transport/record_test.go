@@ -49,3 +49,37 @@ func TestQuietAndSlowLinksStay(t *testing.T) {
 	p.to.Poll(p.now.Add(time.Hour))
 	require.False(t, far.closed)
 }
+
+func TestRecordsAreCountedHoweverTheyAreCut(t *testing.T) {
+	var stream []byte
+	for _, length := range []int{recordOverhead + 300, recordOverhead, 0, recordOverhead + 1} {
+		stream = append(append(stream, 23, 3, 3, byte(length>>8), byte(length)), make([]byte, length)...)
+	}
+	for cut := range stream {
+		var a arrival
+		early := a.take(stream[:cut])
+		require.Equal(t, 300+1+1+1, early+a.take(stream[cut:]), "a record without content still has TLS asked")
+		require.Equal(t, cut >= 5+recordOverhead+300, early >= 300)
+		require.Zero(t, a.got)
+	}
+}
+
+func TestATurnWritesPromptMessagesFirst(t *testing.T) {
+	p, order := newTestPath(t, 0), []Class{Bulk, Lazy, Prompt}
+	send := func() {
+		for _, class := range order {
+			p.from.Send(class, &wire.Hurry{}, p.to.Self)
+		}
+	}
+	p.to.inbox = nil
+	send()
+	p.runUntil(func() bool { return len(p.to.inbox) == len(order) })
+	var written []Class
+	p.from.inspect = func(fd int) socketState { // which comes just before each write
+		written = append(written, p.from.reader.conns[fd].link.class)
+		return socketState{}
+	}
+	send()
+	p.from.Flush(p.now.Add(time.Minute), false)
+	require.Equal(t, []Class{Prompt, Lazy, Bulk}, written)
+}
