@@ -29,7 +29,7 @@ func Encode(value any) ([]byte, error) { return Exact.Append(nil, value, false) 
 func (m Mode) Append(buf []byte, value any, unaddressed bool) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.out, e.mode, e.depth, e.open, e.unaddressed = e.out[:0], m, 0, nil, unaddressed
+	*e = encoder{out: e.out[:0], mode: m, unaddressed: unaddressed}
 	if !e.dynamic(reflect.ValueOf(value)) {
 		return nil, errUnwritable
 	}
@@ -46,20 +46,6 @@ type encoder struct {
 	open  map[reference]bool // those being written, past cycleDepth
 
 	unaddressed bool
-
-	recent [8]*plan // a chain writes few types, and this finds them sooner than planOf
-	oldest int
-}
-
-func (e *encoder) planOf(t reflect.Type) *plan {
-	for _, p := range e.recent {
-		if p != nil && p.typ == t {
-			return p
-		}
-	}
-	p := planOf(t)
-	e.recent[e.oldest], e.oldest = p, (e.oldest+1)%len(e.recent)
-	return p
 }
 
 // cycleDepth is where the encoder starts to look for a value that contains itself.
@@ -82,7 +68,7 @@ func (e *encoder) dynamic(v reflect.Value) bool {
 	if !v.IsValid() {
 		return e.write("null")
 	}
-	return e.value(e.planOf(v.Type()), v, false)
+	return e.value(planOf(v.Type()), v, false)
 }
 
 // value writes a scalar inside a string if it is quoted.

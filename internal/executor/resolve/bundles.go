@@ -211,26 +211,15 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 			c.setRevoked(it, nil)
 		}
 	}
-	promoted := it.stage == stacked
-	if it.stage = done; it.kept {
+	it.stage = done
+	if it.kept {
 		c.items.remove(c.hashOf(&it.id), it)
 		c.senders.leave(it)
 		it.dropFollowers()
 		c.backlogBytes -= it.size
 		c.largeBytes -= it.large
-		c.retire(it, promoted)
-	}
-}
-
-// retire takes a kept item that is done out of the digest. One that was promoted is reused at once, while it is in the cache, unless
-// a sealer has yet to read it. Whoever has ended any other may still look at it.
-func (c *Chain) retire(it *item, promoted bool) {
-	if !promoted || it.dirty || (c.hashing != nil && it.copiedIn == c.sealer.out.Slot) {
 		c.markDirty(it)
-		return
 	}
-	c.retired = append(c.retired, it.position)
-	c.recycle(it)
 }
 
 // rollBack runs all that is unconfirmed again, because a report missed the log. The reports that were built on

@@ -65,7 +65,6 @@ type Chain struct {
 	endedFor       []uint8
 	endedBy        []wire.Call
 	announced      []Provisional
-	retired        []uint64 // the positions of items that are done, and not among the dirty
 	dirty          []*item
 	call           call
 	trials         map[*item]*groupTrial // by leg: the last that it passed

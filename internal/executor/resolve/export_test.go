@@ -22,13 +22,13 @@ var forOneSlot = map[reflect.Type][]string{
 		"items", "senders", "forecasts", // which comparable lists in no order
 	},
 	reflect.TypeFor[migration](): {"left"},
-	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "copiedIn", "room", "logHash", "narrowed", "legAt", "timerAt"},
+	reflect.TypeFor[item]():      {"call", "phase", "announcedIn", "room", "logHash", "narrowed", "legAt", "timerAt"},
 	reflect.TypeFor[sender]():    {"hash"},
 	reflect.TypeFor[calendar]():  {"spare"},
 	reflect.TypeFor[day]():       {"items"},
 	reflect.TypeFor[effect]():    {"values"},
 	reflect.TypeFor[touch]():     {"cell"},
-	reflect.TypeFor[cell]():      {"hash", "final", "loaded", "size", "sized", "use", "loose"},
+	reflect.TypeFor[cell]():      {"hash", "final", "loaded", "size", "sized", "loose"},
 }
 
 // CheckRestorable restores a chain from its snapshot, and names the first thing that the two know differently. A

@@ -83,7 +83,6 @@ type item struct {
 	legAt       uint32    // in Chain.legs
 	timerAt     uint32    // in Chain.timers
 	announcedIn wire.Slot // only to tell whether that was in this slot
-	copiedIn    wire.Slot // for the sealer
 	doubted     wire.Time // of a lapse: as app.Invocation has it, set before each run
 	phase       phase     // while it is ready
 	room        room

@@ -32,7 +32,6 @@ type cell struct {
 	linked        bool // it is in the table, and not only in a run's record
 
 	stacking
-	use use // stands for the key, or is 0 until that is needed
 	hold
 	value []byte // if supposed: the key's in the scene that a leg is running in
 }
@@ -174,6 +173,6 @@ type cellPool struct{ pool[cell] }
 
 func (p *cellPool) take(key string, hash uint64) *cell {
 	k := p.pool.take()
-	k.key, k.hash, k.use, k.linked = key, hash, 0, false
+	k.key, k.hash, k.linked = key, hash, false
 	return k
 }

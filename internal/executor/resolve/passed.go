@@ -47,17 +47,6 @@ func useOf(key string, mode Mode) use {
 	return use(crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(key), len(key)))<<2) | use(mode)
 }
 
-// use is useOf, for which a cell spares a hot key its checksum.
-func (t *touch) use() use {
-	k := t.cell
-	if k == nil {
-		return useOf(t.key, t.mode)
-	} else if k.use == 0 {
-		k.use = useOf(t.key, 0)
-	}
-	return k.use | use(t.mode)
-}
-
 func (c *Chain) notePassed(it *item, u use) {
 	if len(it.passed) == 0 {
 		it.sender.passed[it.kind()].add(it)
@@ -131,7 +120,7 @@ func (c *Chain) uncertainBefore(it *item, of kind) *item {
 func (c *Chain) passForecasts(it *item, e *effect) {
 	pass := func(earlier *item) {
 		for i := 0; earlier != nil && i < len(e.touches); i++ {
-			c.notePassed(earlier, e.touches[i].use())
+			c.notePassed(earlier, useOf(e.touches[i].key, e.touches[i].mode))
 		}
 	}
 	pass(c.uncertainBefore(it, ofTransactions))

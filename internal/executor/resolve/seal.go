@@ -19,7 +19,6 @@ type sealer struct {
 	summary
 	out     *Output // nil if only the digest is wanted
 	dirty   []*item
-	retired []uint64
 	copies  copies
 	settled []settled // for each of dirty
 	digest  sig.Hash
@@ -83,7 +82,6 @@ func (c *Chain) takeSlot() {
 		s.reports = append(s.reports, r.hash)
 	}
 	s.out, s.dirty, c.dirty = c.out, c.dirty, s.dirty
-	s.retired, c.retired = c.retired, s.retired[:0]
 	s.settled = slices.Grow(s.settled, len(s.dirty))[:len(s.dirty)]
 	if c.out != nil {
 		c.out.Report = c.report()
@@ -126,7 +124,7 @@ func (c *Chain) copyDirty() {
 		}
 		if it.stage != done {
 			c.largeBytes += it.endSlot()
-			it.copiedIn, s.settled[i].copy = s.out.Slot, s.copies.of(it)
+			s.settled[i].copy = s.copies.of(it)
 		}
 	}
 }
@@ -208,9 +206,6 @@ func (s *sealer) hashItems() {
 	}
 	for i := range s.settled {
 		s.itemHashes.Set(s.settled[i].position, s.settled[i].hash)
-	}
-	for _, position := range s.retired {
-		s.itemHashes.Set(position, sig.Hash{})
 	}
 	s.copies.forget()
 }
