@@ -101,6 +101,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [A rush on one market](rush-on-one-market.md)
 - [Where the time goes in a rush](rush-at-the-limit.md)
 - [Trimming a rush](rush-trims.md)
+- [Taking work off a busy chain's thread](rush-thread.md)
 - [The return from a crash](return-from-a-crash.md)
 
 ## Gateways
