@@ -57,9 +57,11 @@ So a zone's four nodes fetched 150 MB a second from the survivors, three times t
 |---|---|---|
 | with the stopping machine: 0ff1cade | 42,513 | 1,100 to 2,400, or never |
 | with the stopping machine: 32695361 | **none** | 850 to 1,430, and 140 from 4 s after the start |
+| with the stopping machine, and two more that lost half of their time: faee27bb | **none**, and no read failed | 1,240 to 2,440 |
 | a silent cut: 32695361 | none from the cut on | 230 to 1,070. The generator lost 55% to its host, and had 4,228 refused before the cut |
 
-The second run still failed 4,910 reads, which is what the rule for reads is for. The returning executors were ready after 1 to 8 s.
+The second run still failed 4,910 reads, which led to the rule for reads. Its returning executors were ready after 1 to 8 s.
+The third was close: the log stood for up to 1.95 s, and the gateways said `unavailable` 18,000 times, which the client got past by trying again.
 
 **The price.** With a bare quorum, work that is not refused may wait 2 s longer. And the zone's storage nodes were ready after 37 s, where they had taken 13 to 17. The batches that they lack meanwhile have all the holders that their certificates name.
 
@@ -77,7 +79,24 @@ One run of `peak` at b351aa6b on a busy host refused 7,832 submissions, nearly a
 
 That a busy host tripled such a stall is inferred, and not measured. The deletion is now paced. The second stays: a longer wait would only keep a client at a gateway that is cut off.
 
+## On one machine, and after a crash of all
+
+These ran in turn on 32 vCPUs with nothing else, and the host kept those waiting for 3 to 36 s in each round. c7fec7a3 has other changes too.
+
+| | 0ff1cade | c7fec7a3 |
+|---|---|---|
+| `zone-loses-power`, cut to 20 s: refused; unsent | 37,559, 2,971, 10,651; 22,377, 0, 0 | 4,833, 3,258, 7,020; 4,982, 0, 0 |
+| its slowest bundle from 1 s after the loss until 1 s before the return, ms | 115, 124, 123 | 89, 101, 101 |
+| `crash-at-twice-peak`, cut to 12 s: `recovery_ms` | 5,213, 5,331, 4,714 | 4,245, 4,843, 4,880 |
+
+**Both targets are missed there.** No bundle failed during the cut. But the returning zone's 48 processes start on the survivors' own cores, and bundles then fail for 5 to 7 s. The two ranges overlap.
+
+After the crash, the nodes took 39 s of processor time in their first 2.2 s, in one profile on a shared machine. No part is large: 4.7 s for the genesis, 4.1 for trees, 4.1 for handshakes, 2.9 for marking, 2.5 for Go's sweeper, and 1.5 for storage's scan.
+A trial had standbys wait 1.5 s before they load, and left out the collection after loading. The log stood for 3.2 to 3.3 s in place of 3.6 to 3.7, but `recovery_ms` was 5,660, 4,161 and 4,177, with 1 GB more memory. Those four lines were not kept.
+
 ## What stands in the way
 
+- **A start costs processor time,** which on one machine the live path then lacks. Loading a state has no pace, and putting it off only moves it into the backlog.
+- **A bare quorum's failed views.** In the third run, sequencers gave up one or two views a second, and the log made 4 to 20 slots. At most three members are skipped, so one that pauses may take a dead one's place among them. That is read from the code, and not traced.
 - **The gateways' loops.** Three gateways are 65 to 85% busy at the peak on these hosts, and two were at 65 to 100%. A surviving gateway on a slow machine would have to refuse.
 - **A machine that is too slow on average.** Its executors are needed too, so their chains are shed as `chain_lagging`.

@@ -8,5 +8,7 @@
 
 **Fix.** The windows allow for a bare quorum's pauses, and the client returns in steps. Links keep no data for a dead peer, and a restarted storage node repairs slowly while the log is stretched. [The trace](../a-zones-power-cut.md) has the figures and the cost.
 
+**Still open.** Where all zones share one machine, the return still refuses a few thousand calls at the peak. A crash at twice the peak still takes 4 to 5 s.
+
 **Tests.** `TestAMachineThatABareQuorumWaitsForGetsNothingRefused`, `TestAGatewayAllowsForThePausesOfAMachineThatABareQuorumNeeds`, `TestAGatewayThatReturnsGetsItsWorkBackInSteps`,
 `TestDataDoesNotPileUpForAPeerThatCannotBeReached` and `TestANodeThatWasDownMakesUpForItOnlyWhileTheLogKeepsItsPace`.
