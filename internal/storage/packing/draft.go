@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -250,13 +251,26 @@ func (d *draft) inFile(at pack.Address) (pack.Checked, error) {
 	return d.chunk(at, row, nil)
 }
 
-// stripeReader reads a finished draft of one stripe.
+// stripeReader reads a finished draft of one stripe, until it is closed. An upload that was given up may go on reading, while the buffers
+// have other bytes, which must never get this stripe's name.
 type stripeReader struct {
-	*draft
-	rest io.ReaderAt // its file, if it has one
+	lent   sync.RWMutex
+	*draft             // nil once it is closed
+	rest   io.ReaderAt // its file, if it has one
 }
 
-func (s stripeReader) ReadAt(buf []byte, offset int64) (count int, err error) {
+func (s *stripeReader) close() {
+	s.lent.Lock()
+	defer s.lent.Unlock()
+	s.draft = nil
+}
+
+func (s *stripeReader) ReadAt(buf []byte, offset int64) (count int, err error) {
+	s.lent.RLock()
+	defer s.lent.RUnlock()
+	if s.draft == nil {
+		return 0, fs.ErrClosed
+	}
 	for count < len(buf) && offset < s.size {
 		row := int(offset / pack.ChunkBytes)
 		if row >= len(s.chunks) {

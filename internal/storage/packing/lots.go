@@ -42,7 +42,7 @@ type lot struct {
 	offers    []*offer // by ascending turn
 }
 
-// scale has the weights of the slots that the node has read since its start, and that are not packed. It leaves out the empty ones.
+// scale has the weights of the slots that the node has read since its start, and that are not packed. It leaves out most of the empty ones.
 type scale struct {
 	covers  spans.Span[wire.Slot]
 	weights []weight
@@ -128,7 +128,7 @@ func (c *Core) add(r *lot, weights []weight, upTo wire.Slot) {
 	for _, w := range weights {
 		if r.last != 0 || w.slot > end {
 			break
-		} else if w.slot < r.next {
+		} else if w.slot < r.next || w.bytes == 0 { // members are shown different slots without batches
 			continue
 		} else if r.bytes += w.bytes; r.bytes >= c.packBytes && c.cfg.Network.RulesAt(w.slot).Since7() {
 			r.last = w.slot

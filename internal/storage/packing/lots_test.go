@@ -2,7 +2,10 @@ package packing_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -217,4 +220,31 @@ func TestAStartWaitsOutItsReceiptsOnlyIfALotHasEnded(t *testing.T) {
 			require.Equal(t, !waits, r.RunUntil(20*time.Second, n.Core.Ready))
 		})
 	}
+}
+
+// lateArchive gives up its first upload, and keeps the content.
+type lateArchive struct {
+	node.Archive
+	content **io.SectionReader
+}
+
+func (a lateArchive) Put(name string, content *io.SectionReader) error {
+	if *a.content == nil && strings.HasSuffix(name, ".stripe") {
+		*a.content = content
+		return errors.New("it has made no progress")
+	}
+	return a.Archive.Put(name, content)
+}
+
+func TestAnUploadThatWasGivenUpReadsNoFurther(t *testing.T) {
+	r := newRig(t, 4, short)
+	var content *io.SectionReader
+	r.wrap = func(cfg *node.Config) { cfg.Archiving.Archive = lateArchive{cfg.Archiving.Archive, &content} }
+	r.restart(r.nodes[0])
+	r.awaitReady()
+	r.Run(5 * time.Second)
+	r.save(6, 100_000)
+	r.awaitPacked()
+	_, err := io.ReadAll(content)
+	require.ErrorIs(t, err, fs.ErrClosed)
 }

@@ -142,7 +142,8 @@ func (s shelf) get(name string, offset int64, length int) ([]byte, error) {
 
 // put stores a finished draft of the node's stripe. A file on the disk is replaced there, since it would hide the archive's.
 func (s shelf) put(d *draft, toArchive bool, brake brake) error {
-	stripe := stripeReader{draft: d}
+	stripe := &stripeReader{draft: d}
+	defer stripe.close()
 	if len(d.sums) > 0 {
 		file, err := s.fs.Open(d.path)
 		if err != nil {
