@@ -28,7 +28,9 @@ type beats struct {
 const beat = 16 * time.Millisecond
 
 func newBeats(t *testing.T) *beats {
-	network, b := sim.NewNetwork(sim.SmallShape), &beats{t: t, now: sim.Epoch}
+	shape := sim.SmallShape
+	shape.Gateways = 3
+	network, b := sim.NewNetwork(shape), &beats{t: t, now: sim.Epoch}
 	b.Inbox = New(node.Config{
 		Env: b, Network: network, Self: network.Executors(1).Nodes[0], Metrics: prometheus.NewRegistry(), Spare: func() bool { return b.spare },
 	}, nil, nil, b)
@@ -59,7 +61,7 @@ func (b *beats) run(mode Mode, entries int, proposed bool) (looks, late int) {
 	_, at := b.turn(mode)
 	for _, gateway := range b.cfg.Network.Gateways().Nodes {
 		header := wire.BatchHeader{Lane: wire.Lane{Gateway: gateway.Index}, Coding: b.cfg.Network.CodingFor(gateway.Index)}
-		data := []byte{0xff, byte(b.slot)} // no entry
+		data := append([]byte{0xff, byte(b.slot)}, make([]byte, entries)...) // which does not decode
 		dispersal.Seal(&header, []dispersal.Section{{Chain: 1, Data: data}})
 		b.Push(gateway, wire.NewPush(header.Sections[0], entries, data))
 		p.Slice.Batches = append(p.Slice.Batches, wire.OrderedBatch{Header: header})
@@ -67,7 +69,7 @@ func (b *beats) run(mode Mode, entries int, proposed bool) (looks, late int) {
 	if proposed {
 		b.Prepare(new(NewProposed(p, 1)))
 	}
-	if proposed || entries > 1 { // those wake it
+	if proposed || entries >= 16 { // those wake it
 		b.turn(mode)
 	}
 	for ; !at.IsZero(); looks++ {
@@ -93,12 +95,13 @@ func TestOneLookChecksABeatsSmallPushesWhereNothingElseWould(t *testing.T) {
 		spare, proposed bool
 		looks, late     int
 	}{
-		"on a busy machine":     {mode: Eager, entries: 1, looks: 1},
-		"with time to spare":    {mode: Eager, entries: 1, spare: true, late: 1},
-		"in stretched slots":    {mode: Thrifty, entries: 1, late: 1},
-		"behind the log":        {mode: Ordered, entries: 1, late: 1},
+		"on a busy machine":     {mode: Eager, entries: 4, looks: 1},
+		"with time to spare":    {mode: Eager, entries: 4, spare: true, late: 1},
+		"in stretched slots":    {mode: Thrifty, entries: 4, late: 1},
+		"behind the log":        {mode: Ordered, entries: 4, late: 1},
+		"too few checks":        {mode: Eager, entries: 1, late: 1},
 		"large pushes":          {mode: Eager, entries: 16},
-		"blocks that are shown": {mode: Eager, entries: 1, proposed: true},
+		"blocks that are shown": {mode: Eager, entries: 4, proposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBeats(t)
