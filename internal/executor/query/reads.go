@@ -185,7 +185,18 @@ func (s *reads) startRounds(now time.Time) (deadline time.Time) {
 	slices.SortStableFunc(s.callers, func(a, b *caller) int { return a.until.Compare(b.until) })
 	unresolved := s.replica.Unresolved()
 	holds := func(r *read) bool { return r.Provisional && unresolved }
-	old := func(r *read) bool { return s.age(r) > recentSlots || (isProof(r) && !r.Provisional) }
+	var last struct { // a long queue has few slots, and is looked through in every turn
+		slot       wire.Slot
+		known, old bool
+	}
+	old := func(r *read) bool {
+		if r.Provisional {
+			return false
+		} else if !last.known || r.Slot != last.slot {
+			last.slot, last.known, last.old = r.Slot, true, s.age(r) > recentSlots
+		}
+		return last.old || isProof(r)
+	}
 	if s.mayHold() && slices.ContainsFunc(s.callers, func(c *caller) bool { return !c.inDebt(now) && slices.ContainsFunc(c.due, holds) }) {
 		few := len(s.open) <= briefReads // and not worth a second Work
 		deadline = s.startRound(holding, now, func(r *read) bool { return (few && !old(r)) || holds(r) })

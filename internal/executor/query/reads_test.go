@@ -86,3 +86,56 @@ func TestACallerWhoseQueriesAreCutOffLeavesThatQueryToOthers(t *testing.T) {
 		require.Greater(t, quick, turns/2)
 	})
 }
+
+// laterChain has run a number of slots, and runs its Works when it is told to.
+type laterChain struct {
+	*idleChain
+	ran   wire.Slot
+	works []func()
+	asked int // whether it keeps a slot
+}
+
+func (c *laterChain) Work(work, done func()) { c.works = append(c.works, work, done) }
+func (c *laterChain) Ran() wire.Slot         { return c.ran }
+func (c *laterChain) Keeps(wire.Slot) bool {
+	c.asked++
+	return true
+}
+
+// serveQueue has one caller ask for as many reads as a gateway may, of a slot with some age.
+func serveQueue(tb testing.TB, age wire.Slot) *laterChain {
+	c := &laterChain{idleChain: &idleChain{program: app.New("naps", 1), served: map[uint64]bool{}}, ran: 1 + age}
+	app.Query(c.program, "nap", "", func(*app.View, uint32) (app.None, error) { return app.None{}, nil })
+	cfg := node.Config{Env: c, Network: sim.NewNetwork(sim.SmallShape), Log: slog.New(slog.DiscardHandler)}
+	s := newReads(&base{Config: cfg, replica: c, outbox: servedOutbox{c.idleChain}}, metric.Of(prometheus.NewRegistry(), "executor"))
+	for i := range uint64(wire.MaxOpenReads) {
+		s.ask(0, []wire.Read{{Request: i, Slot: 1, Question: wire.Question{Query: "nap", Args: []byte("0")}}})
+	}
+	for len(s.open) > 0 {
+		for range 4 { // a busy chain has further turns while a round runs
+			s.endTurn(time.Now())
+		}
+		for _, step := range c.works {
+			step()
+		}
+		c.works, s.callers[0].allowance = nil, allowance{}
+	}
+	require.Len(tb, c.served, wire.MaxOpenReads)
+	return c
+}
+
+func TestALongQueueOfReadsCostsNoMoreLookUpsForEach(t *testing.T) {
+	for _, age := range []wire.Slot{0, 2 * recentSlots} {
+		synctest.Test(t, func(t *testing.T) { require.Less(t, serveQueue(t, age).asked, 4*wire.MaxOpenReads) })
+	}
+}
+
+func BenchmarkLongQueue(b *testing.B) {
+	for _, age := range []wire.Slot{0, 2 * recentSlots} {
+		b.Run(fmt.Sprint(age, "-slots-old"), func(b *testing.B) {
+			for b.Loop() {
+				serveQueue(b, age)
+			}
+		})
+	}
+}
