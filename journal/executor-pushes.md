@@ -48,4 +48,4 @@ that lags still uses its pushes, which are cheaper than shards, but only in log 
 so a flood from one evicts nobody else's.
 
 **Since then.** Waking an executor for a push cost more than the check. Only pushes of 16 entries or 64 KiB now do so, and
-the rest are [checked with their slot](standby.md).
+the rest are [checked with their slot](standby.md), or [in one look before it](burst-of-executors.md#a-look-between-two-slots).
