@@ -248,3 +248,32 @@ func TestAnUploadThatWasGivenUpReadsNoFurther(t *testing.T) {
 	_, err := io.ReadAll(content)
 	require.ErrorIs(t, err, fs.ErrClosed)
 }
+
+func TestALotThatIsFullAtTheSwitchToVersion7EndsWithABatch(t *testing.T) {
+	r := newRigUnder(t, wire.RollingRules, 4, short)
+	r.save(4, 100_000)
+	for _, n := range r.Nodes() {
+		if n.Knows = wire.NewestRules; n.ID.Role == wire.RoleStorage || n.ID.Role == wire.RoleSequencer {
+			r.restart(n)
+			r.Run(2 * time.Second)
+		}
+	}
+	switched := false
+	r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.ProvenSlice:
+			switched = switched || len(m.Amendments) > 0
+		case *wire.AskFitness:
+			if role, request := to.ID.Role, m.Request; role != wire.RoleStorage && role != wire.RoleSequencer {
+				r.After(0, func() { to.Send(&wire.Fitness{Request: request, Fit: true, Knows: wire.NewestRules}, from.ID) })
+			}
+		}
+		return m
+	}
+	r.await("the log has switched", func() bool { return switched })
+	r.Run(10 * time.Second)
+	require.Empty(t, r.packs, "only some members are shown each empty slot")
+	r.save(1, 1000)
+	r.awaitPacked()
+	require.Equal(t, r.batches[4].slot, r.packs[0].Pack.Last)
+}
