@@ -1,7 +1,7 @@
 # History in certified packs
 
 **State.** Packs are the only way in which storage keeps history, and have no setting. [Making them the default](#making-them-the-default) has what that took and what it measured.
-[Finishing them](#finishing-them) has the last losses and costs, and [What remains](#what-remains) the rest.
+[Finishing them](#finishing-them) has the last losses and costs, and [What remains](#what-remains) the rest. [Packs in lots](packs-in-lots.md) has since changed how they are cut, vouched for and paced.
 
 **Problem.** An earlier study measured release 0.5.0. It keeps each saved byte 3.6 times for ever, or 5.2 times if submissions are small.
 At the peak's 50 MB a second and list prices, the study put bytes at $930,000 in the first year, which is 25 times the processors.
