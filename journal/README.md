@@ -38,6 +38,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [The peak for minutes, on the production page's layout](peak-for-minutes.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
 - [Lean trains, and a vote for each beat's batches](lean-trains.md)
+- [One mode for each view, one vote for a whole train, and paired trains](modes-and-paired-trains.md)
 - [What packs cost the peak](packs-at-the-peak.md), and shorter beats once more
 - [Across regions: a lead that lasts](lasting-leader.md)
 - [Committees of 31 and 100](large-committees.md)
@@ -58,6 +59,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [How many nodes may depend on one archive](shared-archives.md)
 - [Who checks that a node can be replaced](guarding-replacements.md)
 - [History in certified packs](packs.md)
+- [What a byte costs storage](cost-of-a-byte.md)
+- [Freeing blocks without holding up syncs](freeing-blocks.md)
 
 ## Bundles
 
@@ -81,6 +84,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Where the executors' time goes](executor-cpu.md) (its way to spare the third executor was replaced by [the standby](standby.md))
 - [What is left in the executors once their notes are cheap](after-the-note.md)
 - [Huge pages, and how little else is left in an executor](huge-pages.md)
+- [Fresh memory](fresh-memory.md)
+- [The burst of the executors](burst-of-executors.md)
 - [What held up a busy chain's slots](stalls-of-a-busy-chain.md)
 - [What a whole kind of an executor's work is worth](executor-bounds.md)
 - [Why a chain that was half busy fell behind for good](late-reports.md)
@@ -113,6 +118,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [A gateway refused work because of its own pause, or of another chain's flood](pauses-and-floods-at-a-gateway.md) (the admission that it mends was replaced by [one admission](one-admission.md))
 - [A gateway's memory](gateway-memory.md)
 - [Where a gateway spends its time](gateway-loop.md)
+- [What all roles share: messages, wakeups and signatures](cost-of-a-message.md)
 - [Gateways leave executors' signatures to the client](unchecked-signatures.md)
 - [Room for many clients](connections.md)
 - [What a crowd costs a gateway](cost-of-a-crowd.md)

@@ -5,8 +5,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A build began again at every event](a-build-began-again-at-every-event.md)
 - [One signer's burst provoked its own refusals](a-burst-provokes-its-own-refusals.md)
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
+- [One storage node that kept crashing stopped all packs](a-crash-loop-stopped-packs.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
+- [A storage node dropped a record that it owed](a-late-record-was-dropped-though-owed.md)
 - [viem gave a leg's call the receipt of an earlier one](a-leg-gets-an-earlier-legs-receipt.md)
 - [A flag's list lost all lines but the first](a-list-loses-its-later-lines.md)
 - [A locked archive kept a stripe rotten](a-locked-archive-kept-a-stripe-rotten.md)
@@ -24,6 +26,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
 - [A stripe was not synced after a kill](a-stripe-was-not-synced-after-a-kill.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
+- [A zone's loss and return refused work](a-zones-loss-refuses-work.md)
 - [One executor's zone made `status` fail at every gateway](a-zones-name-blinds-status.md)
 - [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
 - [A busy account outran the history that its follower proves spans with](account-outruns-its-history.md)
@@ -234,6 +237,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Two formats changed after they had been released](formats-changed-after-their-release.md)
 - [A restore dropped archived payments, since earlier ones had stayed behind](freed-padding-leaves-a-hole-in-the-archive.md)
 - [An indexer that froze within a statement held up its standby](frozen-indexer-holds-up-its-standby.md)
+- [With two far sequencers, a frozen near one slowed the log to 4 slots a second](frozen-sequencer-slows-the-log.md)
 - [An account with a full balance blocked a market](full-balance-blocks-a-market.md)
 - [A block with very many logs stopped a filter for ever](full-block-stops-a-filter.md)
 - [A tool that pages by blocks stuck at a full one](full-block-stops-a-search-of-logs.md)
@@ -272,6 +276,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Shards reached the archive out of order again](holes-in-archived-shards.md)
 - [Backups without their node's past are called whole](hollow-backup-called-whole.md)
 - [An honest decline stopped a signer on healthy chains](honest-decline-stops-a-signer.md)
+- [Legs far over 16 KiB got tickets, and then aborted as `busy`](huge-legs-at-a-hot-key.md)
 - [No node started under `ulimit -v 2000000`](huge-pages-pass-a-limit-on-addresses.md)
 - [Executors whose disks hung looked healthy](hung-executors-look-healthy.md)
 - [An idle chain's "not found" took 150 ms, so a test held only for its seed](idle-chain-answers-a-lookup-late.md)
@@ -296,6 +301,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [One caller's large legs delayed all others'](large-legs-share-one-room.md)
 - [Small calls that emit much ran executors out of memory, and open amounts passed the state's limit](large-outcomes.md)
+- [Large packs fell behind the log without a bound](large-packs-fell-behind.md)
 - [Rewrites of large values dropped a slot that was being read](large-rewrites-drop-a-read-slot.md)
 - [The last repair of an idle storage node could crash it](last-repair-panics.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
@@ -364,6 +370,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a missed report, a leg failed for funds that a later call had taken](missed-report-starves-the-middle-leg.md)
 - [Restored sequencers begin a second log by themselves](moved-backup-runs-by-itself.md)
 - [The earliest end that a plan named stalled a healthy chain](named-end-stalls-another-chain.md)
+- [A near link that had once seemed far stayed striped](near-link-stays-striped.md)
+- [An executor that its chain needed kept its slow pace](needed-executor-keeps-its-slow-pace.md)
 - [A chain that joined a shared executor changed an older chain's time zone](neighbour-changes-a-chains-zone.md)
 - [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
@@ -562,6 +570,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An EVM server could take over a leg, and the wallet signed](server-takes-over-a-leg.md)
 - [A session with a cap of 0 gives cards away](session-gives-cards-away.md)
 - [Tests whose set-up rested on chance](set-ups-that-rested-on-chance.md)
+- [On a small disk, shards held the room that their pack needed](shards-held-the-room-of-their-pack.md)
 - [A shared executor signed a report that it knew to be void](shared-executor-signs-a-void-report.md)
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
