@@ -41,6 +41,7 @@ Waiting always would have held up each start in an idle log. So a node signs for
 |---|---|---|
 | the peak for 240 s, before | 130 s, and growing | bundles' median and p99 of 171 and 1,389 ms, and 9.6 cores in storage |
 | with lots, as first built | 7 to 12 s, and once 16 | 122 and 482, on 6.3 cores. Each pack was built once, copied twice and read once |
+| later, with other work too | 10 to 18 s, and 16 at the end | a p99 of 705 in the first 20 s, 216 in the next 160, and 592 in the last minute, when one host lost up to 60% |
 | 120 MB a second, with 16 open lots | 8 to 30 s | one host lost half of its time |
 | 200 MB a second, with 32 | 8 to 19 s for 75 s | then a host lost half of its time, and packs took 170 MB a second |
 
@@ -92,7 +93,7 @@ One profile of 45 s at the peak, on a quicker machine with one zone, had 3.1 cor
 | 0.38, and 0.13 for checking the chunks | three verifications | Nothing in this format. A section's root is that of all 12 shards, so each check hashes three times its bytes |
 | 0.18, 0.13 and 0.16 | the build, decoding its sections, and reading their shards from the disks | Recent shards in memory would save the last |
 | 0.94, with the live batches' | messages, TLS and waking threads | Longer chunks on the wire, and fewer steps of the pace, each of which wakes a thread |
-| 0.16 | writing stripes, and reading them back | Comparing them with the draft would save 0.05 of hashing. A verifier could keep its own stripe, for 0.04 |
+| 0.16 | writing stripes, and reading them back | Comparing them with the draft would save 0.05 of hashing, but miss a draft that has changed in memory. A verifier could keep its own stripe, for 0.04 |
 
 The hashing that safety needs is 0.55 cores, so half of 3.3 would leave 1.1 for all else. I counted on drafts and the fifth pass being most of the rest. They were not: it is spread over copies, system calls and wake-ups.
 
