@@ -56,7 +56,7 @@ and TCP itself, of which 0.24 are acknowledgements sent from `read`.
 | bundles | 45, 68 | 49, 84 | 45, 69 | 46, 70 | 53, 82 |
 | threads that waited for a core | 10 | 15 | 11 | 11 | 20 |
 
-With a spare processor, Go wakes a second thread for most of the loop's wakeups. Other work may have added to the last row, but nothing pointed to a gain.
+With a spare processor, Go wakes a second thread for most of the loop's wakeups. Other work may have added to the last row, but nothing pointed to a gain. Six processors gained nothing on separate machines either (three pairs, measured with the work on the fleet).
 
 ## Signatures
 
