@@ -73,12 +73,18 @@ With a queue, provisional reads may wait for one slot more than their 50 ms.
 ## Together
 
 "One market alone" is the rush's traffic with only three chains of payments beside the exchange, a `chain_skew` of 8, and 30% of bundles, all hot. It has 55,000 submissions a second, which is 1.7 times what the rush brings
-the exchange. These ran in turn, for 5 s at that rate, on a machine that other work crowded. The third run of the new code was cut off.
+the exchange, for 5 s. These ran in turn on 32 vCPUs with nothing else on them, with only these changes between them, and with the three trims that were later dropped. In brackets are the seconds that the vCPUs waited for
+their host, for both workloads together.
 
 | | before | after |
 |---|---|---|
-| valid bundles committed | 75.7%, 70.9%, 75.1% | 77.6%, 92.5% |
-| an entry's µs by the clock, with its hashing | 19.8, 21.1, 22.9 | 18.6, 17.8 |
+| one market alone: valid bundles committed | 67.0% (87), 78.5% (22), 81.3% (14) | 100% (80), 100% (12), 100% (3) |
+| its worst 5 s | never, three times | 1,194, 793 and 516 ms |
+| the rush, cut to 14 s: valid bundles committed | 90.0%, 100%, 100% | 100%, three times |
+| its worst 5 s | never, 1,418 and 476 ms | 1,008, 340 and 379 ms |
+
+The whole rush was not run, nor any on 24 cores, and the most that the chain can take was not found. On a machine that other work crowded, one market alone had 75.7, 70.9 and 75.1% committed before, and 77.6 and 92.5% after.
+An entry took 19.8, 21.1 and 22.9 µs by the clock there, against 18.6 and 17.8. So twice the old capacity is missed wherever the thread has to share its core.
 
 ## What stands in the way
 
