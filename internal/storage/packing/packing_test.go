@@ -227,7 +227,18 @@ func TestAMemberThatItsBuilderDoesNotServeGetsItsStripeFromTheOthers(t *testing.
 }
 
 func TestADraftThatItsDiskHasChangedIsNotServed(t *testing.T) {
-	r := newRigUnder(t, wire.RollingRules, 4, func(n *sim.Node) { n.Archiving.Packing.PackBytes = 1 }) // so no draft is in memory
+	packsOf := func(bytes uint64) func(*sim.Node) {
+		return func(n *sim.Node) { n.Archiving.Packing.PackBytes = bytes }
+	}
+	t.Run("of a whole range, none of which is in memory", func(t *testing.T) {
+		newRigUnder(t, wire.RollingRules, 4, packsOf(1)).spoilDrafts(100_000)
+	})
+	t.Run("of a lot whose last slot outgrows the memory", func(t *testing.T) {
+		newRig(t, 4, packsOf(packBytes)).spoilDrafts(3 * packBytes)
+	})
+}
+
+func (r *rig) spoilDrafts(batchBytes int) {
 	spoiled := map[string]bool{}
 	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
@@ -236,18 +247,18 @@ func TestADraftThatItsDiskHasChangedIsNotServed(t *testing.T) {
 				if len(m.Offers) > 0 && len(spoiled) < 2 && strings.Contains(name, node.DraftsDir) && !spoiled[fmt.Sprint(from.ID, name)] {
 					spoiled[fmt.Sprint(from.ID, name)] = true
 					file, err := from.Disk.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-					require.NoError(t, err)
+					require.NoError(r.t, err)
 					_, err = file.WriteAt([]byte("rot"), 10)
-					require.NoError(t, errors.Join(err, file.Close()))
+					require.NoError(r.t, errors.Join(err, file.Close()))
 				}
 			}
 		case *wire.FoundChunk:
-			require.False(t, len(m.Data) > 13 && string(m.Data[10:13]) == "rot")
+			require.False(r.t, len(m.Data) > 13 && string(m.Data[10:13]) == "rot")
 		}
 		return m
 	}
-	r.release(2, 100_000)
-	require.Len(t, spoiled, 2)
+	r.release(2, batchBytes)
+	require.Len(r.t, spoiled, 2)
 	r.readBack()
 }
 
