@@ -5,7 +5,7 @@ Is the code slower than the release there, and what is full first? One machine o
 
 **The answer.** It was slower. After two changes it is level within the noise, and both builds miss every target. `peak` is no faster between machines, and takes a third more cores. The last power cut showed [a bug that ended the log](bugs/withdrawals-alias-the-journal.md).
 
-**Method.** There were six fleets of [one shape](../docs/operate/scaling.md#figures), on other hosts each time. Both generators were changed to look up at most 20 aborted and 20 refused submissions of a sheet, and to read back for 1 s. Most runs of the first three fleets skipped the audit.
+**Method.** There were six fleets of [one shape](../docs/operate/scaling.md#ten-times-the-peak), on other hosts each time. Both generators were changed to look up at most 20 aborted and 20 refused submissions of a sheet, and to read back for 1 s. Most runs of the first three fleets skipped the audit.
 Each had a ramp of 5 s. Times are bundles' medians in ms, and each is one draw. Over 1% of bundles were not served in nearly all runs, so they have no p99. "Hosts" is the share of the nodes' machines' time that was stolen.
 
 ## First fleet: what does each build do when it is full?
@@ -73,7 +73,7 @@ Hosts took 15 to 22%, and hid the answer. In their order: 0.5.0 had 1,276, the b
 
 ## Fourth and fifth fleets: how do the builds compare now?
 
-[Scaling](../docs/operate/scaling.md#figures) has the three pairs. The log's longest gaps were 245 to 362, against 182 to 271 for 0.5.0, so the pause of a second did not recur. Hosts took 11 to 15%, and there were nine generators in place of seven.
+[Scaling](../docs/operate/scaling.md#ten-times-the-peak) has the three pairs. The log's longest gaps were 245 to 362, against 182 to 271 for 0.5.0, so the pause of a second did not recur. Hosts took 11 to 15%, and there were nine generators in place of seven.
 **So the bound's own gain is not shown.** It stays because it bounds what the trace blamed, and does nothing in small networks.
 
 At the peak, executors have time to spare, so trains are whole. On the fourth fleet they had 101, 206; 106, 210; and with probes 114, 226. Forced lean trains had 114, 197, and thrifty ones 96, 171 on 19 cores in place of 24.
