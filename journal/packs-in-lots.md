@@ -98,4 +98,6 @@ One profile of 45 s at the peak, on a quicker machine with one zone, had 3.1 cor
 The hashing that safety needs is 0.55 cores, so half of 3.3 would leave 1.1 for all else. I counted on drafts and the fifth pass being most of the rest. They were not: it is spread over copies, system calls and wake-ups.
 
 - **The slowest member sets the pace,** since 7 of 12 needs all twelve. That is why 250 MB a second was not reached on hosts that lose time.
+- **A late member that keeps up is not done without.** Only the wait for its receipt alone counts. With one of seven real nodes stopped for 2.4 s at a time, the lag swung between 94 and 134 s, and that count stayed 34 s below it.
+  When it ran for half as long between stops, the count reached two minutes in one run of two, at a lag of 158 s. Counting the whole lag would blame one member for any backlog.
 - **Builders are drawn by their slots,** so one may get several lots in a row. Going round would need the count of a range's lots after a start.
