@@ -59,6 +59,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [How many nodes may depend on one archive](shared-archives.md)
 - [Who checks that a node can be replaced](guarding-replacements.md)
 - [History in certified packs](packs.md)
+- [Packs in lots of 128 MiB](packs-in-lots.md)
 - [What a byte costs storage](cost-of-a-byte.md)
 - [Freeing blocks without holding up syncs](freeing-blocks.md)
 

@@ -110,11 +110,55 @@ So paced packs seemed to cost `peak` 0.75 cores, and nothing at the p99. [Longer
 The guess was that packs or a wavering choice of train were to blame. But the same work took a sixth more processor time in some runs than in others, with no wait for the host, and the p99 followed that.
 The two fast runs met the target, one of them with packs. So this series settles nothing but that the machine's speed matters more than either.
 
+## Third table: with [packs in lots](packs-in-lots.md)
+
+These are of b2d2efa8, on an idle machine that was quicker than those above. The trace is of 10 s in the middle of a whole `peak`, with packs at work. Most trains were thrifty, and some whole.
+**Bundles took 41, 66, which is under 7 times the limit.** Transactions took 25, 43, on 13.5 cores, while 7.8 threads waited for one. [The fleet's tables](peak-for-minutes.md) have packing's own phases.
+
+| a bundle's stage | client | admission | until the seal | certified | saved | legs run | outcome | the ways |
+|---|---|---|---|---|---|---|---|---|
+| p50, p99 | 0.2, 2.4 | 0.1, 0.9 | 8.2, 15.5 | 4.0, 9.7 | 3.7, 12.9 | 4.6, 24.1 | 16.7, 23.7 | 1.6, 7.5 |
+
+| | from | nodes | half done | 90% done | all done | spent, % | waiting for | last, % | most often last |
+|---|---|---|---|---|---|---|---|---|---|
+| seal | its time | 1 | | | 0.9, 2.6 | 94, 1, 0, 5 | | | |
+| receipts | the seal | 12 | 3.0, 6.4 | 3.3, 7.6 | 3.4, 10.4 | 23, 2, 53, 22 | shards, and the other gateways' | 25, 10, 45, 20 | none stands out |
+| proposal | the seal | 1 | | | 4.1, 7.4 | 21, 1, 0, 78 | the last gateway, and the train before | | |
+| batches final | the proposal | 7 | 2.2, 11.5 | 2.3, 11.5 | 2.3, 11.5 | 28, 10, 22, 40 | later blocks, proofs and votes | 41, 14, 15, 31 | sequencer 6, 24% |
+| gateways see it | final | 4 | 0.4, 3.1 | 0.6, 5.6 | 0.6, 5.6 | 60, 6, 0, 34 | the slice | 41, 1, 0, 58 | gateway 3, 32% |
+| executors' reports | final | 46 | 1.4, 2.1 | 2.7, 4.4 | 3.6, 6.9 | 42, 2, 0, 56 | the slice, and a core | 52, 1, 0, 47 | one of the exchange's, 15% |
+| executors' results | final | 78 | 3.7, 6.6 | 4.8, 7.8 | 5.4, 10.9 | 23, 2, 45, 30 | the slice | 20, 1, 42, 37 | none stands out |
+
+| on that machine, one run each | bundles' p99: at first | in the middle | at the end | slowest bundle | cores |
+|---|---|---|---|---|---|
+| 0ff1cade: 15, 35 and 25 s, with `perf` for 10 of the middle ones | 68 | 155 | 326 | 561 | 16.4 |
+| b2d2efa8: 20, 70 and 60 s | 65 | 68 | 67 | 120 | 13.9 |
+
+Those two were two hours apart, and the cores mostly show the machine's drift: minutes after the second, a whole `peak` there took 51, 83 on 16.1 cores, just after 9e40df52 had 61, 152 on 14.1.
+
+**On a slower machine the targets are missed.** These whole runs were in turn, with the host's wait in seconds in brackets.
+
+| `peak` | bundles | cores: all; storage; executors | wakeups a submission |
+|---|---|---|---|
+| 9e40df52 | 53, 79 (7); 54, 83 (6); 53, 80 (1) | 13.8, 14.3, 13.7; 1.1; 8.3 to 8.6 | 1.9 |
+| 472214ae | 58, 96 (15); 57, 90 (8); 58, **344** (3) | 18.2, 18.1, 17.9; 3.8; 9.3 to 9.5 | 2.85 |
+
+That is 1.3 times the cores, where 1.1 was wanted. Packs are 2.7 of the 4.2 further ones, and nearly all further wakeups. Every other role is a tenth dearer beside them, presumably for shared cores and caches, since it is level without packs.
+The 344 came from five stalls of 0.2 to 0.6 s in the last 9 s. It was that machine's sixth run, as was an earlier slow one, so a limit of its host on writes is a guess. The quicker machine's writes took 0.2 to 0.7 ms in each of 150 seconds.
+
+| whole `rush-on-one-market`: committed, worst 5 s | 0ff1cade | with the changes |
+|---|---|---|
+| a slower machine; the host's wait was 1 to 3 s | 83.6%, never; 100%, 653; 100%, 344 | 100%, 1,185; 99.89%, never; 100%, 611 |
+| the quicker one: all committed | 210, 123, 136 on 15.8, 13.6, 13.4 cores | 143, 107, 120 on 13.8, 12.6, 13.8 |
+
+So on the slower one two pairs of three got worse. Storage took 2.2 cores there in place of 1.6, since lots are packed within the rush. The [heap's new governor](fresh-memory.md) is the other suspect.
+Three pairs that were to tell them apart met a host that took 107 to 493 s: four runs passed their time limit, and the old governor won the last pair, with 100% against 96.6%.
+
 ## What stands in the way
 
 1. **Three beats.** A thrifty bundle with a deciding leg waits up to 16 ms for its seal, and 32 for two more blocks. Every way to drop a beat adds rounds, and [was level or worse at the p99](lean-trains.md#why-the-peak-stays-thrifty).
 2. **Bursts of processes.** The last report comes 6.9 ms after a block is final, and executors spend 58% of that time waiting for their slice or a core. With 5 to 7 ms to make the batches final and 4 for two more blocks, a lean train fills its beat.
    Fewer processes, or machines of their own, would change that. Trimming would not.
 3. **One disk.** It is 46% of a receipt's time and 42% of a result's.
-4. **Packs.** Once the first range had ended, all direct writes stood for 10 to 20 ms, five to ten times a second. With lean trains on one machine, packs took bundles from 45, 72 to 62, 140, though the host was busier in the second run (11 s against 4).
-   Stripes are now written in paced steps, which leaves the cost in processor time.
+4. **Packs.** Their stalls came from [freeing blocks](freeing-blocks.md), which is now spread out. That leaves [2 to 2.7 cores](packs-in-lots.md#what-stands-in-the-way), of which 0.55 is the hashing that four vouchers need.
+   Whole trains would bring the p99 [from 76 to 65](modes-and-paired-trains.md), for 4 cores more.

@@ -358,6 +358,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Taking back lost slots lost data](lost-slots-taken-back.md)
 - [Followers kept the results of a takeback that a recovery had lost](lost-takeback-is-missed.md)
 - [A rollback gave followers of 0.4.0 a cursor that they could not read](lost-takeback-lengthens-old-cursors.md)
+- [Packs in lots crashed a node after a hung upload, and could end at different slots](lots-trusted-uploads-and-empty-slots.md)
 - [Lowering a flooded chain's quota stopped all chains](lowered-quota-stops-all-chains.md)
 - [A lowered quota was ignored for many seconds when slots were slow](lowered-quota-with-slow-slots.md)
 - [A lying gateway could add or move a node, or choose a storage group, at the worst time](lying-gateway-skips-checks-of-members.md)
