@@ -46,7 +46,7 @@ Neither had the state's page yet, which was 0.02 of what was left. With everythi
 | `rush-on-one-market` for 20 s: the worst 5 s | 556, 423, 323 | **1,690, never, 500** |
 
 The first run was also the first on that machine, so all its memory was fresh. In the rush the delays grew late. We take the cause to be that the exchange's live heap grows faster than its size followed, which left it
-a fifth as room. So a heap with many pointers now gets its second of allocation at once, as it did before. **That form has not been timed by itself in a rush.**
+a fifth as room. So a heap with many pointers now gets its second of allocation at once, as it did before. That form was [level with the old governor](where-the-time-goes.md#third-table-with-packs-in-lots) in three calm pairs of rushes.
 
 **Keeping the peak rate for 30 s** gave each executor 12 MB more, and so more faults than before.
 

@@ -151,8 +151,17 @@ The 344 came from five stalls of 0.2 to 0.6 s in the last 9 s. It was that machi
 | a slower machine; the host's wait was 1 to 3 s | 83.6%, never; 100%, 653; 100%, 344 | 100%, 1,185; 99.89%, never; 100%, 611 |
 | the quicker one: all committed | 210, 123, 136 on 15.8, 13.6, 13.4 cores | 143, 107, 120 on 13.8, 12.6, 13.8 |
 
-So on the slower one two pairs of three got worse. Storage took 2.2 cores there in place of 1.6, since lots are packed within the rush. The [heap's new governor](fresh-memory.md) is the other suspect.
-Three pairs that were to tell them apart met a host that took 107 to 493 s: four runs passed their time limit, and the old governor won the last pair, with 100% against 96.6%.
+So on the slower one two pairs of three got worse. Storage took 2.2 cores there in place of 1.6, since lots are packed within the rush. I also suspected the [heap's new governor](fresh-memory.md), but it made no difference in three calm pairs of whole rushes.
+All committed, with a worst 5 s of 525, 567 and 339 under the old one, and 531, 484 and 580 under the new. Four pairs on busy hosts (27 to 493 s) decided nothing: five runs passed their time limit, the new one committed 96.6 and 97.8%, and the old one once 100%.
+
+| whole runs in turn, on a slower machine; the host's wait was 1 to 2 s, and 8 in the first | 0ff1cade | 58111d63 |
+|---|---|---|
+| `half-peak`: bundles | 48, 84; 37, 67; 39, 68 | 31, 65; 29, 60; 30, 63 |
+| transactions | 34, 59; 29, 45; 30, 46 | 33, 46 each time |
+| cores | 16.1, 15.0, 15.1 | 13.9, 13.8, 13.9 |
+| `leader-changes`: the worst 5 s | 175, 541, 145 | 202, 423, 140 |
+
+So the new modes of trains, with all else, won three pairs at half of the peak. The second pair of `leader-changes` was slow for both builds, so its cause is no new one.
 
 ## What stands in the way
 
