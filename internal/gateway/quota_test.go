@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
 // The flood is large or small, and at the customer's gateway or another.
@@ -59,4 +61,26 @@ func TestRaisingAQuotaEndsTheDebtOfTheOldOne(t *testing.T) {
 			w.commits(time.Second, w.send(add(1)), w.send(add(2)))
 		})
 	}
+}
+
+// The first call of the flood is sealed while the newest slot is the one that lowered the quota.
+func TestALoweredQuotaBindsTheCallThatFollowsItAtOnce(t *testing.T) {
+	w := newChanging(t)
+	chain := *w.Network.Chain(1)
+	chain.Quota = 100_000
+	change := &wire.SignedChange{Change: wire.Change{Revision: 1, Expiry: wire.TimeOf(sim.Epoch.Add(time.Hour)), Chain: chain}}
+	change.Approve(w.Network, admin)
+	w.on(0, func(g *gateway.Gateway) { g.Change("", change, func(wire.Slot, *refusal.Error) {}) })
+	require.True(t, w.RunUntil(time.Second, func() bool {
+		slot := w.Network.Admitted(&change.Change)
+		return slot != 0 && w.metric("slot") >= float64(slot)
+	}))
+	var flood []*attempt
+	for range 20 { // the first call's debt needs half a second to fall to where a newcomer may add to it
+		flood = append(flood, w.send(call{1, "add", 200_000}))
+		w.Run(20 * time.Millisecond)
+	}
+	w.Run(3 * time.Second)
+	served, _ := split(flood)
+	require.Len(t, served, 1)
 }

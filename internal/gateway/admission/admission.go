@@ -98,12 +98,12 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 	for _, id := range p.Header.Lagging {
 		c.wake(id)
 	}
-	sealed := slot
+	unseen := slot // the first that some batch's gateway had not seen at the seal. It went by the quotas of all before
 	for i := range p.Slice.Batches {
 		last := p.Slice.Batches[i].Header.LastSlot
-		sealed = min(sealed, last-min(last, wire.GrantedLife(params)))
+		unseen = min(unseen, last-min(last, wire.GrantedLife(params))+1)
 	}
-	c.quotas.ChargeSlot(c.net, p, sealed) // never less than the sequencers do
+	c.quotas.ChargeSlot(c.net, p, unseen) // never less than the sequencers do
 	for _, work := range wire.TotalsOf(p).Chains {
 		c.wake(work.Chain).ordered(slot, params)
 	}

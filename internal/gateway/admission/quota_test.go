@@ -21,7 +21,7 @@ func TestALoweredQuotaCountsForBatchesSealedAfterItAtAnySlotLength(t *testing.T)
 		chain := *n.Chain(1)
 		chain.Quota = low
 		n = n.Amended(wire.Amendment{Slot: lowered, Change: wire.Change{Revision: 1, Chain: chain}})
-		for sealed, debt := range map[wire.Slot]time.Duration{lowered - 1: time.Millisecond, lowered + 1: time.Second} {
+		for sealed, debt := range map[wire.Slot]time.Duration{lowered - 1: time.Millisecond, lowered: time.Second, lowered + 1: time.Second} {
 			c, p := New(n, 0, new(view.View)), new(wire.ProvenSlice)
 			p.Header.Slot = lowered + 2
 			p.Slice.Batches = []wire.OrderedBatch{{Header: wire.BatchHeader{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
+	"harborline.example/harborline/internal/protocol/ledger"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/tools/localnet/localnettest"
 )
@@ -109,7 +110,8 @@ func TestAChainOverItsQuotaCostsNoOtherACommit(t *testing.T) {
 		passed += flood.ends[client.Committed.String()]
 	}
 	require.Positive(t, passed)
-	require.LessOrEqual(t, float64(passed), (time.Since(began).Seconds()+1)*quota/size+float64(len(floods)))
+	// A gateway takes one more from a caller that has rested while the debt is under a burst and a half.
+	require.LessOrEqual(t, float64(passed), (time.Since(began)+3*ledger.QuotaBurst/2).Seconds()*quota/size+float64(len(floods)))
 }
 
 func TestALoopingCallStopsOnlyItsChainUntilItIsMended(t *testing.T) {
