@@ -4,6 +4,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 
 - [A build began again at every event](a-build-began-again-at-every-event.md)
 - [One signer's burst provoked its own refusals](a-burst-provokes-its-own-refusals.md)
+- [The test of upgrades took a call that was signed again for a lost one](a-call-signed-again-passed-for-lost.md)
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [One storage node that kept crashing stopped all packs](a-crash-loop-stopped-packs.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
@@ -12,6 +13,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [viem gave a leg's call the receipt of an earlier one](a-leg-gets-an-earlier-legs-receipt.md)
 - [A flag's list lost all lines but the first](a-list-loses-its-later-lines.md)
 - [A locked archive kept a stripe rotten](a-locked-archive-kept-a-stripe-rotten.md)
+- [A lowered quota spared the batches that were sealed in its own slot](a-lowered-quota-spared-its-own-slot.md)
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [During a migration, a sound bundle was called `malformed`](a-migration-makes-a-bundle-malformed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)

@@ -19,6 +19,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -251,20 +253,20 @@ func (u *user) switchTo6() client.Slot {
 	return 0
 }
 
-// fetchBatches returns the submissions, as bytes, of each batch in which one was said to be saved.
-func (u *user) fetchBatches(notes []note) map[client.Place]map[string]bool {
-	batches := map[client.Place]map[string]bool{}
+// fetchBatches returns the submissions of each batch in which one was said to be saved.
+func (u *user) fetchBatches(notes []note) map[client.Place]map[client.ID][]*client.Submission {
+	batches := map[client.Place]map[client.ID][]*client.Submission{}
 	var fetching errgroup.Group
 	fetching.SetLimit(8)
 	for _, n := range notes {
 		if n.Saved == nil || batches[*n.Saved] != nil {
 			continue
 		}
-		batch := map[string]bool{}
+		batch := map[client.ID][]*client.Submission{}
 		batches[*n.Saved] = batch
 		fetching.Go(func() error {
 			for _, s := range must(u.FetchBatch(ctx, *n.Saved)) {
-				batch[string(s.Bytes())] = true
+				batch[s.ID()] = append(batch[s.ID()], s)
 			}
 			return nil
 		})
@@ -281,8 +283,13 @@ func (u *user) checkNotes(notes []note, sent map[client.ID]*client.Submission, o
 	for _, n := range notes {
 		switch now, ran := outcomes[n.ID]; {
 		case n.Saved != nil:
-			if saved++; !ran || !batches[*n.Saved][string(sent[n.ID].Bytes())] {
-				log.Fatalf("%s was saved at %+v, and is lost", n.ID, *n.Saved)
+			// After a call that was given up, Send signs the same id at a later position. So the signatures alone may differ
+			// from those that were noted, and the outcome shows that they hold.
+			same := func(stored *client.Submission) bool { return reflect.DeepEqual(stored.Draft(), sent[n.ID].Draft()) }
+			if saved++; !ran {
+				log.Fatalf("%s was saved at %+v, and is now said to have expired", n.ID, *n.Saved)
+			} else if !slices.ContainsFunc(batches[*n.Saved][n.ID], same) {
+				log.Fatalf("%s was saved at %+v, and that batch lacks it", n.ID, *n.Saved)
 			}
 		case n.Outcome != nil:
 			if final++; now != *n.Outcome {
