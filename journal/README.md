@@ -235,6 +235,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [What we assume of libraries and of the disk](assumptions.md)
 - [Caveats that were bugs](caveats.md)
 - [The checks that had been loosened](loosened-checks.md)
+- [Contradictions in the manual](contradictions-in-the-manual.md)
 - [The last check of version 3](last-check.md)
 - [The last sweep of version 4](last-sweep-of-version-4.md)
 - [The last check of version 4](last-check-of-version-4.md)

@@ -5,7 +5,7 @@
 **How it showed.** It said that a submission "was saved at {Slot:2861 Batch:0}, and is lost". The disk was four fifths full, and that was the first guess. The second was a false proof of expiry.
 
 **Cause.** The test was wrong. Its network was kept, and started again: the submission had committed, and `fetch` rebuilt it from that very batch. Only its position and signature differed from the bytes that the test had noted before `Send`.
-The upgrade's outage had made the client give up some calls, and `Send` then signs the next ones at a later position, as `Submission.Bytes` says. Over 2,000 calls of that run differed in this way, and no other.
+The upgrade's outage had made the client give up some calls, and `Send` then signs the next ones at a later position, as `Submission.Bytes` and the changelog of 0.5.0 say. Over 2,000 calls of that run differed in this way, and no other.
 
 **Fix.** The test compares the id and all that the signatures cover. It requires an outcome as before, which no call with a bad signature gets. It also says which of the two is missing.
 
