@@ -2,9 +2,10 @@ package explorer
 
 import (
 	"context"
+	"slices"
 	"sync"
 
-	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/recent"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -26,7 +27,18 @@ const describedAtOnce = 20
 // abortRow is a recent abort. The gateway remembers little of it, so the details come from a chain and from storage.
 type abortRow struct {
 	recentRow
-	Details *historyRow `json:"details,omitempty"`
+	Details *abortDetails `json:"details,omitempty"`
+}
+
+type abortDetails struct {
+	historyRow
+	Legs []abortedLeg `json:"legs"`
+}
+
+type abortedLeg struct {
+	Chain   string        `json:"chain"`
+	Signer  sig.PublicKey `json:"signer"`
+	Methods []string      `json:"methods"`
 }
 
 func (e *explorer) aborts(ctx context.Context) (rows []abortRow) {
@@ -43,20 +55,21 @@ func (e *explorer) aborts(ctx context.Context) (rows []abortRow) {
 	}
 	asking.Wait()
 
-	details := make([]historyRow, len(list))
+	details, outcomes := make([]abortDetails, len(list)), make([]historyRow, len(list))
 	for i, row := range list {
 		details[i], _ = e.abortDetails.get(row.ID)
+		outcomes[i] = details[i].historyRow
 	}
-	e.explainAborts(ctx, details)
+	e.explainAborts(ctx, outcomes)
 	for i, row := range list {
-		if rows = append(rows, abortRow{recentRow: row}); details[i].Refusals != nil {
-			rows[i].Details = &details[i]
+		if rows = append(rows, abortRow{recentRow: row}); outcomes[i].Refusals != nil {
+			rows[i].Details = &abortDetails{outcomes[i], details[i].Legs}
 		}
 	}
 	return rows
 }
 
-// describeAbort keeps the row that the history of the first chain to answer has for an abort. It keeps none if no chain tells its outcome.
+// describeAbort keeps the row that the history of the first chain to answer has for an abort, and each leg's calls. It keeps none if no chain tells its outcome.
 func (e *explorer) describeAbort(ctx context.Context, abort recentRow) {
 	chains := make([]wire.ChainID, len(abort.Chains))
 	for i, name := range abort.Chains {
@@ -67,13 +80,21 @@ func (e *explorer) describeAbort(ctx context.Context, abort recentRow) {
 	if first.found == nil {
 		return
 	}
-	leg := &first.found.Legs[first.found.Header.LegOn(first.chain)]
+	found, err := e.withAllLegs(ctx, abort.ID, asked.progress[first.chain].GetPlace(), first.found)
+	if err != nil {
+		return // a later refresh tries again
+	}
+	var legs []abortedLeg
+	for i, chain := range found.Header.Chains() {
+		if !slices.Contains(found.Missing, chain) {
+			leg := abortedLeg{Chain: e.chainName(chain), Signer: found.Legs[i].Signer}
+			for _, call := range found.Legs[i].Calls() {
+				leg.Methods = append(leg.Methods, call.Method)
+			}
+			legs = append(legs, leg)
+		}
+	}
 	for _, o := range asked.progress[first.chain].GetOutcomes() {
-		var proven wire.ProvenOutcome
-		_ = codec.Decode(o.GetProvenOutcome(), &proven) // this gateway encoded it
-		listed := wire.Listed{Position: wire.Position{Slot: wire.Slot(o.GetSlot())}, Outcome: proven.Outcome}
-		row := e.historyRow(leg.Signer, first.chain, &listed)
-		row.Millis, row.Signer, row.Method = o.GetTime().AsTime().UnixMilli(), leg.Signer, leg.Method
-		e.abortDetails.put(abort.ID, row, 2*recent.KeptAborts)
+		e.abortDetails.put(abort.ID, abortDetails{e.rowOf(first.chain, o), legs}, 2*recent.KeptAborts)
 	}
 }

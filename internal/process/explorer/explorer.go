@@ -56,7 +56,7 @@ type explorer struct {
 	listed       kept[wire.ID, bool] // the ids and accounts that pages have shown cut short, since no node has an index of their first digits
 	assets       kept[holder, assetSearch]
 	refusals     kept[abortedBundle, []refusal]
-	abortDetails kept[wire.ID, historyRow]
+	abortDetails kept[wire.ID, abortDetails]
 	descriptions descriptions
 }
 

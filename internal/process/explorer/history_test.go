@@ -199,3 +199,42 @@ func TestALapseThatDidNothingIsHidden(t *testing.T) {
 	require.Len(t, rows, 2)
 	require.Equal(t, []wire.Slot{9, 7}, []wire.Slot{rows[0].Slot, rows[1].Slot})
 }
+
+func TestACrowdedSlotIsOnOnePageOrSaysThatItIsNot(t *testing.T) {
+	for _, bundles := range []int{45, 200, 3000} {
+		source := pasts{of: map[wire.ChainID][]wire.Position{}}
+		for index := range bundles {
+			source.of[1] = append(source.of[1], wire.Position{Slot: 9, Index: uint32(bundles - index - 1)})
+		}
+		source.of[1] = append(source.of[1], wire.Position{Slot: 8})
+		source.of[2] = source.of[1]
+		e, got := &explorer{network: network, source: source}, map[mark]int{}
+		for before, first := (bookmark{}), true; first || before.Slot != 0; first = false {
+			page := e.history(t.Context(), sig.PublicKey{1}, []chainVersion{{name: "chain-1"}, {name: "chain-2"}}, before)
+			if first {
+				require.Equal(t, bundles == 3000, page.Parted)
+				require.Equal(t, !page.Parted, len(page.Rows) == 2*bundles)
+			}
+			require.LessOrEqual(t, len(page.Rows), 2*(accountRows+slotListings*wire.MaxListed))
+			for _, row := range page.Rows {
+				got[row.mark]++
+				require.Equal(t, 1, got[row.mark])
+			}
+			var err error
+			before, err = e.parseBookmark(page.Older)
+			require.NoError(t, err)
+		}
+		require.Len(t, got, 2*bundles+2)
+	}
+}
+
+func TestOnlyItsHomeSaysHowAnErrandEnded(t *testing.T) {
+	placed := errand.News{Event: errand.EventPlaced, Placed: &errand.Placed{Terms: errand.Terms{Home: 1, Party: "shop"}}}
+	rows := []historyRow{
+		{Chain: "chain-2", news: []errand.News{{Event: errand.EventDone}}},
+		{Chain: "chain-1", news: []errand.News{{Event: errand.EventLapsed}}},
+		{Chain: "chain-1", news: []errand.News{placed}},
+	}
+	require.Equal(t, &errandState{Home: "chain-1", Party: errand.PartyAccount(1, "shop"), Event: errand.EventLapsed}, errandIn(rows))
+	require.Nil(t, errandIn(rows[:2]))
+}

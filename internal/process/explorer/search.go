@@ -18,7 +18,7 @@ var errNoChain = errors.New("no chain has that name")
 type search struct {
 	key      string // the same for all requests that may share an answer
 	chains   int    // how many it may ask
-	repeated bool   // for as long as its page is open
+	repeated bool   // for as long as its page is open, or until its subject is final
 	find     func(context.Context) (any, error)
 }
 
@@ -49,7 +49,7 @@ func (e *explorer) submissionSearch(r *http.Request) (search, error) {
 	var id sig.Hash
 	err := id.UnmarshalText([]byte(r.PathValue("subject")))
 	return search{
-		key: "submission " + id.String(), chains: e.network.ChainCount(),
+		key: "submission " + id.String(), chains: e.network.ChainCount(), repeated: true,
 		find: func(ctx context.Context) (any, error) { return e.submission(ctx, id) },
 	}, err
 }

@@ -39,6 +39,8 @@ type submission struct {
 	Unread []string `json:"unread,omitempty"`
 	// ScheduledBy is the chain whose scheduled call has the id, which is then no submission's.
 	ScheduledBy string `json:"scheduled_by,omitempty"`
+	// Scheduled is that call's outcome, once it has one.
+	Scheduled *historyRow `json:"scheduled,omitempty"`
 
 	Place *pb.Place `json:"place,omitempty"`
 	// Slot, Millis, Reason and Culprit are set once it is known to be final on all its chains.
@@ -149,15 +151,17 @@ func (e *explorer) submission(ctx context.Context, id wire.ID) (*submission, err
 	asked := e.lookUp(ctx, id, chains)
 	first := e.firstSaved(ctx, id, asked)
 	if first.found == nil {
-		return &submission{Silent: asked.silent, Unread: asked.unread, ScheduledBy: asked.scheduledBy}, nil
-	}
-	found := first.found
-	shown.Found, shown.Place = true, asked.progress[first.chain].GetPlace()
-	if len(found.Missing) > 0 {
-		var err error
-		if found, err = e.fetch(ctx, id, shown.Place, found.Header.Chains()); err != nil {
-			return nil, err
+		shown = &submission{Silent: asked.silent, Unread: asked.unread, ScheduledBy: asked.scheduledBy}
+		chain, _ := e.network.ChainNamed(asked.scheduledBy)
+		for _, o := range asked.progress[chain].GetOutcomes() {
+			shown.Scheduled = new(e.rowOf(chain, o))
 		}
+		return shown, nil
+	}
+	shown.Found, shown.Place = true, asked.progress[first.chain].GetPlace()
+	found, err := e.withAllLegs(ctx, id, shown.Place, first.found)
+	if err != nil {
+		return nil, err
 	}
 	asked.await(found.Header.Chains())
 	e.describe(shown, found, asked.progress)
@@ -222,6 +226,13 @@ func (e *explorer) fetch(
 		return found, nil
 	}
 	return nil, errMisplaced
+}
+
+func (e *explorer) withAllLegs(ctx context.Context, id wire.ID, place *pb.Place, found *sections.Found) (*sections.Found, error) {
+	if len(found.Missing) == 0 {
+		return found, nil
+	}
+	return e.fetch(ctx, id, place, found.Header.Chains())
 }
 
 func (e *explorer) describe(shown *submission, found *sections.Found, progress map[wire.ChainID]*pb.Progress) {

@@ -23,6 +23,8 @@ export function testErrands({ program, dir, genesis, url, alice, bob }: LocalNet
     await client.refresh();
     const send = (name: string, method: string, args: unknown) =>
       client.submit(client.build({ legs: [{ chain: name, method, args }] }, alice));
+    const tooMuch = await send("payroll", "pay", { chain: 2, to: bob.account, amount: 1000 });
+    const [unpaid = ""] = errandsIn(tooMuch.legs[0]?.events ?? []);
     const placing = await send("payroll", "pay", { chain: 2, to: bob.account, amount: 3 });
     const [id = "", ...others] = errandsIn(placing.legs[0]?.events ?? []);
     assert.deepEqual([(await findErrand(client, "payroll", id)).state, others], ["open", []]);
@@ -45,11 +47,33 @@ export function testErrands({ program, dir, genesis, url, alice, bob }: LocalNet
           .getByText(`${id.slice(0, 10)} of ${party.slice(0, 10)} ${stage}`)
           .first()
           .waitFor();
+      await page
+        .locator(".heading", { hasText: /^Errandcommitted.*payroll placed it.*before its end on \w/ })
+        .waitFor();
       await page.goto(`${url}/#/submission/${outcome.id}`);
       await page
         .locator("dl", { hasText: new RegExp(`For the party${alice.account} of payroll.*callstransfer`) })
         .waitFor();
       await page.locator(".payments .signer", { hasText: party.slice(0, 10) }).waitFor();
+      const paid = (by: string, to: string) =>
+        page.locator(".history tr", { hasText: new RegExp(`paymentsby ${by}_errand.*transfer 3 to ${to}`) }).waitFor();
+      await page.goto(`${url}/#/account/${bob.account}@payments`);
+      await paid(party.slice(0, 10), "this account");
+      await page.goto(`${url}/#/account/${party}`);
+      await paid("this account", bob.account.slice(0, 10));
+      assert.deepEqual(errors, []);
+    });
+
+    await t.test("the explorer shows a lapse by its id", needsBrowser, async (t) => {
+      const errors: string[] = [];
+      const page = await openPage(t, errors);
+      await page.goto(`${url}/#/account/${unpaid}`);
+      await page.locator("h1", { hasText: /^Errand(open|lapsed)$/ }).waitFor();
+      const lapse = (await awaitErrand(client, "payroll", unpaid)).outcome.id;
+      await page.locator("h1", { hasText: "Errandlapsed" }).waitFor();
+      await page.goto(`${url}/#/search/${lapse}`);
+      await page.locator("h1", { hasText: "Scheduled callcommitted" }).waitFor();
+      await page.locator("tr", { hasText: new RegExp(`${unpaid.slice(0, 10)} of \\w+ has lapsed`) }).waitFor();
       assert.deepEqual(errors, []);
     });
   });

@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 
 import { changeKeys, ethereumAccount, Key, type Leg } from "../../src/index.js";
 import { needsBrowser, openPage } from "../browser.js";
@@ -127,6 +127,89 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     await page.setViewportSize({ width: 390, height: 800 });
     await shows("a", /Newest/);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  });
+
+  browse("lists each payment of a burst once, though one slot has more than a page of them", async (page, shows) => {
+    const to = Key.generate().account;
+    const pay = (amount: number): Leg[] => [
+      { chain: "payments", method: "send", args: { send: [{ chain: numberOf("points"), to, amount }] } },
+      { chain: "points", method: "receive", args: { receive: [{ chain: numberOf("payments"), to, amount }] } },
+    ];
+    const amounts = Array.from({ length: 45 }, (_, i) => i + 1);
+    const bundles = [];
+    for (const amount of amounts) bundles.push(await client.prepare({ legs: pay(amount) }, alice));
+    await Promise.all(bundles.map((bundle) => client.submit(bundle)));
+    await search(page, to);
+    const listed: string[] = [];
+    for (const older = page.getByRole("link", { name: "Older" }); ; await older.click()) {
+      await page.getByText(listed.at(-1) ?? "Loading").waitFor({ state: "detached" });
+      await shows(".history", /to this account/);
+      listed.push(...(await page.locator(".history .events").allTextContents()));
+      if ((await older.count()) === 0) break;
+    }
+    const wanted = amounts.map((amount) => `payment ${amount} to this account, from payments to points`);
+    assert.deepEqual(listed.sort(), wanted.sort());
+  });
+
+  browse("names the call that failed among recent aborts, and its signer", async (page, shows) => {
+    const ids = new Map<string, string>();
+    for (const [sound, failing] of [
+      ["payments", "points"],
+      ["points", "payments"],
+    ] as const) {
+      const stranger = Key.generate();
+      const legs = [
+        { chain: sound, method: "send", signer: alice.account },
+        { chain: failing, method: "transfer", args: { to: alice.account, amount: 1 }, signer: stranger.account },
+      ];
+      ids.set((await client.submit(client.build({ legs }, alice, stranger))).id, stranger.account);
+    }
+    await page.goto(`${url}/#/aborts`);
+    for (const [id, signer] of ids) await shows("tr", new RegExp(`by ${short(signer)}transfer${short(id)}`));
+  });
+
+  browse("keeps looking for a submission that is sent after its page was opened", async (page, shows) => {
+    const bundle = client.build(payTwice(alice, 8, 9), alice);
+    await page.goto(`${url}/#/submission/${bundle.id}`);
+    await shows(".empty", /No chain that answers has ordered this id/);
+    await client.submit(bundle);
+    await shows(".banner", /took effect on both chains/);
+  });
+
+  browse("finds what is pasted with its quotes", async (page, shows) => {
+    const { id } = await client.submit(client.build(payTwice(alice, 9, 10), alice));
+    for (const pasted of [`"${id}"`, `"id": "${id}",`, `'0x${id}'`]) {
+      await search(page, `“points”`);
+      await shows("h1", /^Chain points/);
+      await search(page, pasted);
+      await shows(".heading", new RegExp(`committed${id}`));
+    }
+  });
+
+  browse("gives every tag a contrast of 4.5 to 1, on a panel and beside one", async (page, shows) => {
+    await shows("#connection", /live/);
+    for (const colorScheme of ["light", "dark"] as const) {
+      await page.emulateMedia({ colorScheme });
+      const faint = await page.evaluate(() => {
+        const canvas = document.createElement("canvas").getContext("2d");
+        const luminance = (...layers: string[]) => {
+          for (const fillStyle of layers) if (canvas) Object.assign(canvas, { fillStyle }).fillRect(0, 0, 1, 1);
+          const [r = 0, g = 0, b = 0] = [...(canvas?.getImageData(0, 0, 1, 1).data ?? [])].map((byte) =>
+            byte <= 10 ? byte / 255 / 12.92 : ((byte / 255 + 0.055) / 1.055) ** 2.4,
+          );
+          return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+        };
+        return [...document.querySelectorAll("body, .tile:first-child")].flatMap((ground) =>
+          ["good", "bad", "warn", "provisional"].flatMap((tone) => {
+            const tag = ground.appendChild(Object.assign(document.createElement("span"), { className: `tag ${tone}` }));
+            const { color, backgroundColor } = getComputedStyle(tag);
+            const ratio = luminance(color) / luminance(getComputedStyle(ground).backgroundColor, backgroundColor);
+            return Math.max(ratio, 1 / ratio) >= 4.5 ? [] : [`${tone} on ${ground.tagName}: ${ratio}, ${1 / ratio}`];
+          }),
+        );
+      });
+      assert.deepEqual(faint, []);
+    }
   });
 
   browse("has a page for each chain, which the keyboard reaches while the page refreshes", async (page, shows) => {
@@ -337,8 +420,15 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
 
   browse("says that the network is healthy, and that it waits for a gateway", async (page, shows) => {
     await shows(".banner.good", /healthy/);
-    await page.route("**/explorer/overview", () => undefined);
+    const held: Route[] = [];
+    await page.route("**/explorer/overview", (route) => void held.push(route));
     await shows("#connection", /waiting/);
+    await shows(".banner:visible", /^The gateway has not answered since/);
+    assert.equal(await page.locator(".banner:visible").count(), 1);
+    await page.route("**/explorer/overview", (route) => route.continue());
+    await held.at(-1)?.continue();
+    await shows(".banner:visible", /healthy/);
+    assert.equal(await page.locator(".banner:visible").count(), 1);
   });
 
   browse("calls no deciding leg late that never had to run", async (page, shows) => {

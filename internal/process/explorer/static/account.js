@@ -1,7 +1,7 @@
 import { directory } from "./directory.js";
 import { h } from "./dom.js";
 import { historyPanel } from "./history.js";
-import { chainLink, empty, hexLink, json, number, panel, table, tag, verdict } from "./parts.js";
+import { chainLink, date, empty, hexLink, json, number, panel, table, tag, verdict } from "./parts.js";
 import { isWallet, signerKind } from "./signers.js";
 
 export const hasHistory = ({ history }) => Boolean(history.rows || history.further);
@@ -9,6 +9,7 @@ export const hasHistory = ({ history }) => Boolean(history.rows || history.furth
 const hasEVM = () => directory.chains.some((chain) => chain.evm);
 
 export function accountPage(account, part, data, overview) {
+  if (data.history.errand) return errandPage(account, part, data.history, overview);
   const unknown = !hasHistory(data) && !part.only && !part.before;
   return h(
     "div.stack",
@@ -25,6 +26,29 @@ export function accountPage(account, part, data, overview) {
     isWallet(account) &&
       hasEVM() &&
       empty("Its Ethereum transactions and tokens are not listed. An EVM chain's JSON-RPC server has them."),
+  );
+}
+
+const errandStates = {
+  _errand: ["warn", "open", "Anybody may carry it until"],
+  _errand_done: ["good", "committed", "It was carried before its end on"],
+  _errand_lapsed: ["bad", "lapsed", "It was not carried by its end on"],
+  _errand_forfeited: ["warn", "forfeited", "Its home has lost a bundle that may have carried it. Its end was on"],
+};
+
+function errandPage(id, part, history, overview) {
+  const { home, party, until_ms, event } = history.errand;
+  const [tone, state, end] = errandStates[event];
+  return h(
+    "div.stack",
+    h(
+      "div.heading",
+      h("h1", "Errand", tag(tone, state)),
+      h("p.mono", id),
+      h("p.dim", chainLink(home), " placed it for ", hexLink("account", party), `. ${end} ${date(until_ms)}.`),
+    ),
+    verdict(overview),
+    h("div.history.steady", historyPanel(id, part, history)),
   );
 }
 

@@ -93,7 +93,7 @@ export const pageLinks = (path, before, older) =>
   );
 
 /** Only names the page's one chain, if it has not all. Before is the mark at which it starts, unless it is the newest. */
-export function historyPanel(account, { only, before }, { rows, older, further, chains, silent, late }) {
+export function historyPanel(account, { only, before }, { rows, older, further, chains, silent, late, parted }) {
   const pathOf = (chain) => `#/account/${account}${chain ? `@${chain}` : ""}`;
   const nothing = `It has signed no leg${only ? " there" : ""}, and no event names it.`;
   return panel(
@@ -116,6 +116,7 @@ export function historyPanel(account, { only, before }, { rows, older, further, 
       empty(
         `Left out, since they did not answer: ${silent.join(", ")}.${older ? " Older pages make up for that." : ""}`,
       ),
+    parted && h("p.banner.warn", "This slot does not fit on a page. A payment's other end may be on an older one."),
     late && empty(`This page makes up for earlier ones, which lacked: ${late.join(", ")}.`),
     only
       ? h("p.empty", h("a", { href: pathOf() }, "All chains"))

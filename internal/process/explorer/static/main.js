@@ -2,7 +2,7 @@
 
 import { directory } from "./directory.js";
 import { h, held, update } from "./dom.js";
-import { empty, tag } from "./parts.js";
+import { date, empty, tag } from "./parts.js";
 import { badLink, route } from "./routes.js";
 
 const retryMs = 3000;
@@ -17,10 +17,20 @@ class BadRequest extends Error {}
 function draw({ content, live, serving }) {
   update(page.firstChild, content);
   page.classList.remove("stale");
+  page.querySelector(":scope > .banner")?.remove();
   network.textContent = directory.name;
   const fresh = page.querySelector(held()) ? tag("warn", "list paused") : tag("good", "live");
   const state = serving ? fresh : tag("bad", "not fully serving");
   connection.replaceChildren(live ? state : "");
+}
+
+/** Dims what was drawn at a time, and takes back its word on the network's health. */
+function doubt(drawnAt) {
+  if (page.classList.contains("stale")) return;
+  page.classList.add("stale");
+  page.append(
+    h("p.banner.warn", h("b", "The gateway has not answered since "), `${date(drawnAt)}. This page is from then.`),
+  );
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -37,7 +47,8 @@ async function follow() {
   const mine = ++visit;
   let show;
   page.replaceChildren(empty("Loading…"));
-  for (let drawn = false; mine === visit; await visible()) {
+  page.classList.remove("stale");
+  for (let drawnAt = 0; mine === visit; await visible()) {
     let waitMs = 0;
     const get = async (path) => {
       const response = await fetch(`explorer/${path}`, { signal: AbortSignal.timeout(requestLifeMs) });
@@ -49,7 +60,9 @@ async function follow() {
       return data;
     };
     const slow = setTimeout(() => {
-      if (mine === visit && connection.querySelector(".good")) connection.replaceChildren(tag("warn", "waiting"));
+      if (mine !== visit) return;
+      if (connection.querySelector(".good")) connection.replaceChildren(tag("warn", "waiting"));
+      if (drawnAt && page.querySelector(".health.good")) doubt(drawnAt);
     }, promptMs);
     try {
       if (!show) Object.assign(directory, await get("directory"));
@@ -57,15 +70,15 @@ async function follow() {
       const view = await show(get);
       if (view.goTo) return location.replace(view.goTo);
       draw(view);
-      if (!drawn) scrollTo(0, history.state?.scrollY ?? 0);
+      if (!drawnAt) scrollTo(0, history.state?.scrollY ?? 0);
       if (!view.again) return;
-      drawn = true;
+      drawnAt = Date.now();
     } catch (error) {
       if (mine !== visit) return;
       if (error instanceof BadRequest) return draw(badLink(h("code", error.message)));
       waitMs = Math.max(waitMs, retryMs);
       connection.replaceChildren(tag("bad", "not live"));
-      if (drawn) page.classList.add("stale");
+      if (drawnAt) doubt(drawnAt);
       else
         page.replaceChildren(h("p.empty", "The gateway cannot answer yet. Trying again. ", h("code", error.message)));
     } finally {

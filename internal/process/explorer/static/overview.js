@@ -1,3 +1,4 @@
+import { isMismatch } from "./blame.js";
 import { h, svg } from "./dom.js";
 import { abortText } from "./history.js";
 import {
@@ -26,7 +27,7 @@ export function overviewPage(data) {
   const recent = data.recent ? recentTable(data.recent) : empty("Nothing has come through this gateway yet.");
   return h(
     "div.stack",
-    data.problems.length > 0 ? verdict(data) : h("div.banner.good", h("b", data.verdict)),
+    data.problems.length > 0 ? verdict(data) : h("div.banner.health.good", h("b", data.verdict)),
     tiles(data),
     panel("Slots", "bytes ordered in each, newest on the right", strip(data.slots ?? [])),
     h(
@@ -56,13 +57,24 @@ export function overviewPage(data) {
   );
 }
 
+/** Returns the signers and the calls of the legs that failed, or of all if none is known to be at fault. */
+function failedCalls({ legs, refusals }) {
+  const atFault = (legs ?? []).filter(({ chain }) => refusals.some((no) => no.chain === chain && !isMismatch(no)));
+  const shown = atFault.length > 0 ? atFault : (legs ?? []);
+  const signers = [...new Set(shown.map((leg) => leg.signer))];
+  const methods = [...new Set(shown.flatMap((leg) => leg.methods))].join(" + ");
+  return [
+    signers.map((signer, i) => [i > 0 && " ", h("span.signer", i > 0 ? "and " : "by ", hexLink("account", signer))]),
+    h("code.clip", { title: methods }, methods),
+  ];
+}
+
 const abortTable = (aborts) =>
   table(
     ["When", "Signed", "Call", "Id", "Chains", "Outcome"],
     aborts.map(({ id, chains, slot, cause, details }) => [
       h("time", details?.time_ms > 0 ? date(details.time_ms) : `slot ${number(slot)}`),
-      details && h("span.signer", "by ", hexLink("account", details.signer)),
-      details && h("code.clip", details.method),
+      ...(details ? failedCalls(details) : [false, false]),
       hexLink("submission", id),
       chainLinks(chains),
       [

@@ -44,7 +44,7 @@ export const chainLinks = (names, between = " + ") => names.map((name, i) => [i 
 export function verdict({ serving, verdict, problems }) {
   const list = problems.map((problem) => h("li", problem));
   if (list.length === 0) return h("div", { hidden: "" }); // holds the place, so that what follows keeps its focus
-  return h(`div.banner.${serving ? "warn" : "bad"}`, h("b", verdict), h("ul", list));
+  return h(`div.banner.health.${serving ? "warn" : "bad"}`, h("b", verdict), h("ul", list));
 }
 
 export function chainState({ state, shed }) {

@@ -96,8 +96,12 @@ function submission(hex) {
 }
 
 function search(text) {
-  const subject = text.trim().toLowerCase();
-  const hex = /^(?:id\s+)?(?:0x)?([0-9a-f]{8,64})(?:…|\.{3})?$/.exec(subject)?.[1];
+  // What is copied from JSON or from code brings its quotes and its comma.
+  const subject = text
+    .replace(/["'`“”‘’]|,\s*$/g, "")
+    .trim()
+    .toLowerCase();
+  const hex = /^(?:id:?\s*)?(?:0x)?([0-9a-f]{8,64})(?:…|\.{3})?$/.exec(subject)?.[1];
   if (chainNamed(subject)) return () => ({ goTo: `#/chain/${subject}` });
   if (!hex)
     return () => notFound("Nothing found", [h("code", text), " is no chain's name, and no id, account or address."]);
@@ -110,7 +114,7 @@ function idOrAccount(hex) {
   let asAccount; // is read once, so the page is not called live
   return async (get) => {
     const asId = await get(`submissions/${hex}`);
-    if (asId.found || asId.unread) return { goTo: `#/submission/${hex}` };
+    if (asId.found || asId.unread || asId.scheduled_by) return { goTo: `#/submission/${hex}` };
     asAccount ??= await get(`accounts/${hex}`);
     if (hasHistory(asAccount)) return { goTo: `#/account/${hex}` };
     return { content: undecidedPage(hex, asId, asAccount), again: true };

@@ -1,6 +1,7 @@
 import { isMismatch, mismatchNote } from "./blame.js";
 import { h } from "./dom.js";
 import { errandFacts, errandNews, errandText, partyOf, withoutErrandParts } from "./errands.js";
+import { outcomeTable } from "./history.js";
 import {
   bytes,
   chainLink,
@@ -39,14 +40,21 @@ const keyRefusals = new Map([
 ]);
 
 /** Reports whether there is nothing left to wait for. A chain that lacks its leg never gives an outcome. */
-export const isSettled = ({ found, silent, unread, legs, reason }) =>
-  found ? Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call) : !silent && !unread;
+export const isSettled = ({ found, scheduled, legs, reason }) =>
+  found ? Boolean(reason) && legs.every((leg) => leg.outcome || !leg.call) : Boolean(scheduled);
+
+function scheduledPage(id, chain, outcome) {
+  const status = outcome && (outcome.refusals ? tag("bad", "aborted") : tag("good", "committed"));
+  return h(
+    "div.stack",
+    heading(["Scheduled call", status], id),
+    empty([chainLink(chain), " made this call by itself.", !outcome && " It is not final yet."]),
+    outcome && h("div.history", panel("Outcome", false, outcomeTable([outcome]))),
+  );
+}
 
 export function submissionPage(id, data) {
-  if (data.scheduled_by) {
-    const outcome = [chainLink(data.scheduled_by), " made this call by itself. Its outcome is in the history of "];
-    return h("div.stack", heading("Scheduled call", id), empty([...outcome, hexLink("account", id)]));
-  }
+  if (data.scheduled_by) return scheduledPage(id, data.scheduled_by, data.scheduled);
   if (!data.found) {
     const silent = data.silent ? ` These did not answer: ${data.silent.join(", ")}.` : "";
     const known = data.unread
@@ -55,7 +63,7 @@ export function submissionPage(id, data) {
     return h(
       "div.stack",
       heading("Submission", id),
-      empty(known + silent),
+      empty(`${known}${silent} The page keeps looking for it.`),
       empty(["If you meant an account: ", hexLink("account", id)]),
     );
   }
