@@ -193,10 +193,12 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [An account's page left out assets](explorer-hides-assets.md)
 - [An account's page was green during an outage](explorer-is-green-in-an-outage.md)
 - [A memo could reorder the explorer's text](explorer-keeps-direction-overrides.md)
+- [The explorer listed a burst of payments twice](explorer-lists-a-burst-twice.md)
 - [The explorer missed aborts](explorer-misses-aborts.md)
 - [The explorer showed outcomes on several pages](explorer-repeats-outcomes.md)
 - ["Older" skipped a silent chain's outcomes](explorer-skips-a-silent-chain.md)
 - [The explorer left out payments of assets](explorer-skips-asset-payments.md)
+- [Dead ends and stale words in the explorer](explorer-small-faults.md)
 - [A holder strayed to a key for which its sender's later call had failed](failed-call-passes-a-holder.md)
 - [One failed login ended the indexer](failed-login-ends-the-indexer.md)
 - [A stranger's failing errands and dry runs stopped everybody else's](failing-errands-starve-others.md)
@@ -392,6 +394,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The way back after a switch of the rules failed beside archives](no-way-back-beside-archives.md)
 - [Storage nodes, gateways and running executors went on past a restored log](nodes-ahead-of-a-restored-log.md)
 - [TypeScript's `Observer` hung on a malformed API key, and printed it](observer-client-hangs-on-a-bad-key.md)
+- [An observer exited on a full disk](observer-exits-on-a-full-disk.md)
 - [An observer stalled after its slow clock was put right](observer-stalls-after-its-clock-is-set.md)
 - [An observer refused the present for want of a root that said nothing new](observer-waits-for-a-reports-root.md)
 - [A new observer waited for lost slots](observer-waits-for-lost-slots.md)

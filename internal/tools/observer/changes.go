@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/executor/recovery"
 	"harborline.example/harborline/internal/executor/state"
 	"harborline.example/harborline/internal/protocol/refusal"
@@ -59,6 +60,9 @@ func (d *desk) Changes(ctx context.Context, caller string, req *pb.ChangesReques
 		} else {
 			err = f.follow(reader)
 		}
+	}
+	if disklog.IsFull(err) { // a copy of the state needs a folder
+		return errNoRoom
 	}
 	return err
 }

@@ -233,7 +233,11 @@ func (p *place) observe(cmd *cobra.Command, s *serving, name string) error {
 	if err != nil {
 		return err
 	}
-	unlock, err := p.claim(cmd.Context(), c)
+	var unlock func() error
+	err = withRoom(cmd.Context(), c.log, func() (err error) {
+		unlock, err = p.claim(cmd.Context(), c)
+		return err
+	})
 	if err != nil {
 		return err
 	}

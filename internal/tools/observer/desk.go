@@ -2,7 +2,6 @@ package observer
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +13,6 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/metric"
 	"harborline.example/harborline/internal/executor"
-	"harborline.example/harborline/internal/executor/history"
-	"harborline.example/harborline/internal/executor/run"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/gateway/ask"
 	"harborline.example/harborline/internal/process/host"
@@ -41,6 +38,7 @@ type desk struct {
 	host    *host.Host
 	core    executor.Observer
 	askCore func(question wire.Message)
+	holdLog func(held bool)
 	changes *changelog.Log
 	entries app.Entries
 	form    form
@@ -48,8 +46,12 @@ type desk struct {
 
 	head atomic.Pointer[head] // nil until a slot has been reached
 
+	waits atomic.Bool // for room on the disk
+
 	// Only events use these.
-	slices [keptSlices]*wire.ProvenSlice // by slot, in a ring
+	unwritten []func() error                // to the changes, in order
+	withheld  *head                         // until those are written
+	slices    [keptSlices]*wire.ProvenSlice // by slot, in a ring
 	questions
 
 	copying sync.Mutex
@@ -73,38 +75,32 @@ func newDesk(ctx context.Context, c *subject, own *wire.Network, changes *change
 	}
 }
 
-// Installed implements executor.Audience.
-func (d *desk) Installed(at history.Mark) {
-	d.noteWrite(d.changes.Resume(at.SlotRoot))
-}
-
-// Changed implements executor.Audience.
-func (d *desk) Changed(s *run.Slot) {
-	d.noteWrite(d.changes.Append(changelog.Record{SlotRoot: s.Record.SlotRoot, Changes: s.Changes}))
-}
-
-func (d *desk) noteWrite(err error) {
-	if err != nil {
-		d.host.Stop(fmt.Errorf("writing the changes of state: %w", err))
-	}
-}
-
 // Reached implements executor.Audience.
 func (d *desk) Reached(p *wire.ProvenSlice, root wire.SlotRoot) {
 	next := &head{FinalHeader: wire.FinalHeader{Header: p.Header, Finality: p.Finality}, root: root, passed: make(chan struct{})}
 	next.encoded = sync.OnceValue(func() []byte { return codec.Encode(&next.FinalHeader) })
+	d.slices[p.Header.Slot%keptSlices] = &wire.ProvenSlice{Header: p.Header}
+	if len(d.unwritten) > 0 {
+		d.withheld = next // a feed would find a gap below it
+	} else {
+		d.advance(next)
+	}
+}
+
+func (d *desk) advance(next *head) {
 	if last := d.head.Swap(next); last != nil {
 		close(last.passed)
 	}
-	d.slices[p.Header.Slot%keptSlices] = &wire.ProvenSlice{Header: p.Header}
-	d.lag.Set(time.Since(p.Header.Time.Std()).Seconds())
+	d.lag.Set(time.Since(next.Header.Time.Std()).Seconds())
 	d.wake(next)
 }
 
 // behind returns the refusal of all that asks about the present, or nil.
 func (d *desk) behind() *refusal.Error {
 	h := d.head.Load()
-	if h == nil {
+	if d.waits.Load() && (h == nil || time.Since(h.Header.Time.Std()) > maxLag) {
+		return errNoRoom
+	} else if h == nil {
 		return refusal.New(refusal.Unavailable, "the observer is starting").After(time.Second)
 	} else if age := time.Since(h.Header.Time.Std()); age > maxLag {
 		return refusal.New(refusal.Unavailable, "the observer is behind: by its clock, the newest slot that it has run and executors have signed is %v old",

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/core/disklog"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/executor"
 	"harborline.example/harborline/internal/executor/replica"
@@ -59,10 +60,13 @@ type serving struct {
 // serve runs until ctx ends or the observer has to stop. It starts again in a new era, and to redo slots.
 func (s *serving) serve(ctx context.Context, c *subject) error {
 	for {
-		if err := layout.SaveRegistry(c.dir, c.Network); err != nil {
-			return err
-		}
-		if err := s.serveEra(ctx, c); !errors.Is(err, errAgain) {
+		err := withRoom(ctx, c.log, func() error {
+			if err := layout.SaveRegistry(c.dir, c.Network); err != nil {
+				return err
+			}
+			return s.serveEra(ctx, c)
+		})
+		if !errors.Is(err, errAgain) {
 			return err
 		}
 	}
@@ -100,7 +104,7 @@ func (s *serving) serveEra(ctx context.Context, c *subject) error {
 	closeServers()
 	hangUp()
 	<-tended
-	if err = conclude(ctx, c, began, err); errors.Is(err, errAgain) {
+	if err = conclude(ctx, c, began, err); errors.Is(err, errAgain) || disklog.IsFull(err) {
 		if hangs := h.Close(); errors.Is(hangs, host.ErrWorkHangs) {
 			return hangs
 		}
@@ -115,6 +119,7 @@ func (d *desk) start(metrics prometheus.Registerer) (*host.Host, error) {
 		d.host = cfg.Env.(*host.Host)
 		links := uplink.NewLinks(d.ctx, cfg, d.Chain, d.host.Post, d.hear)
 		cfg.Env, cfg.Memory, cfg.CheckpointDir, cfg.Speculator = links, host.UsableMemory(), layout.CheckpointDir(d.dir), speculate.New()
+		d.holdLog = links.Hold
 		d.core, err = executor.StartObserver(cfg, d.program(), d.genesis, links.Sections, d)
 		links.Core, d.askCore = d.core, func(question wire.Message) { d.core.Receive(deskSeat, question) }
 		return d.core, err

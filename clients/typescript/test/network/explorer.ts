@@ -141,11 +141,13 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     await Promise.all(bundles.map((bundle) => client.submit(bundle)));
     await search(page, to);
     const listed: string[] = [];
-    for (const older = page.getByRole("link", { name: "Older" }); ; await older.click()) {
+    const older = page.getByRole("link", { name: "Older" });
+    for (;;) {
       await page.getByText(listed.at(-1) ?? "Loading").waitFor({ state: "detached" });
       await shows(".history", /to this account/);
       listed.push(...(await page.locator(".history .events").allTextContents()));
       if ((await older.count()) === 0) break;
+      await older.click();
     }
     const wanted = amounts.map((amount) => `payment ${amount} to this account, from payments to points`);
     assert.deepEqual(listed.sort(), wanted.sort());
@@ -426,7 +428,7 @@ export function testExplorer({ client, url, alice, pidsNamed, pidsOf, program, d
     await shows(".banner:visible", /^The gateway has not answered since/);
     assert.equal(await page.locator(".banner:visible").count(), 1);
     await page.route("**/explorer/overview", (route) => route.continue());
-    await held.at(-1)?.continue();
+    await Promise.allSettled(held.map((route) => route.continue())); // the page may have given some up
     await shows(".banner:visible", /healthy/);
     assert.equal(await page.locator(".banner:visible").count(), 1);
   });

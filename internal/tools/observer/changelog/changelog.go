@@ -55,6 +55,7 @@ type Log struct {
 	files []*file // oldest first; each begins with an empty record of the position that it leads on from
 	last  *os.File
 	end   wire.SlotRoot
+	open  bool // from Resume until Close
 }
 
 type file struct {
@@ -75,7 +76,18 @@ func (l *Log) path(f *file) string { return filepath.Join(l.dir, fmt.Sprintf("%0
 func (l *Log) Resume(at wire.SlotRoot) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.end, l.open = at, true
+	return l.resume()
+}
+
+func (l *Log) resume() (err error) {
+	at := l.end
 	l.forget()
+	defer func() {
+		if err != nil {
+			l.forget()
+		}
+	}()
 	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
@@ -100,10 +112,10 @@ func (l *Log) Resume(at wire.SlotRoot) error {
 	for i := 1; i < kept; i++ {
 		found[i-1].next = found[i]
 	}
-	if l.files, l.end = found[:kept], at; err != nil || kept == 0 {
+	if l.files = found[:kept]; err != nil || kept == 0 {
 		return cmp.Or(err, l.beginFile())
 	}
-	if l.last, err = os.OpenFile(l.path(found[kept-1]), os.O_WRONLY|os.O_APPEND, 0); err != nil {
+	if l.last, err = os.OpenFile(l.path(found[kept-1]), os.O_WRONLY, 0); err != nil {
 		return err
 	}
 	return l.last.Truncate(found[kept-1].bytes)
@@ -185,14 +197,19 @@ func checksum(header *[headerBytes]byte, changes []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[lengthAt:], castagnoli), castagnoli, changes)
 }
 
-func (l *Log) beginFile() (err error) {
+// beginFile leaves the log as it was if the new file cannot be written.
+func (l *Log) beginFile() error {
 	next := &file{first: l.end.Slot}
+	opened, err := os.OpenFile(l.path(next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	} else if err := next.write(opened, Record{SlotRoot: l.end}); err != nil {
+		return errors.Join(err, opened.Close(), os.Remove(l.path(next)))
+	}
 	if l.last != nil {
 		l.last.Close()
 	}
-	if l.last, err = os.OpenFile(l.path(next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600); err != nil {
-		return err
-	}
+	l.last = opened
 	if len(l.files) > 0 {
 		l.files[len(l.files)-1].next = next
 	}
@@ -204,36 +221,44 @@ func (l *Log) beginFile() (err error) {
 	for ; total > l.limit && len(l.files) > 2; l.files = l.files[1:] {
 		total, l.files[0].gone, err = total-l.files[0].bytes, true, cmp.Or(err, os.RemoveAll(l.path(l.files[0])))
 	}
-	return cmp.Or(err, l.write(Record{SlotRoot: l.end}))
+	return err
 }
 
-func (l *Log) write(r Record) error {
+// write adds a record. What a failed one has left is past the file's bytes, and the next try overwrites it.
+func (f *file) write(opened *os.File, r Record) error {
 	var header [headerBytes]byte
 	binary.BigEndian.PutUint32(header[lengthAt:], uint32(len(r.Changes)))
 	binary.BigEndian.PutUint64(header[slotAt:], uint64(r.Slot))
 	copy(header[rootAt:], r.Root[:])
 	binary.BigEndian.PutUint32(header[:], checksum(&header, r.Changes))
-	written, err := l.last.Write(slices.Concat(header[:], r.Changes))
+	written, err := opened.WriteAt(slices.Concat(header[:], r.Changes), f.bytes)
 	if err == nil {
-		l.files[len(l.files)-1].bytes += int64(written)
-		l.end = r.SlotRoot
+		f.bytes += int64(written)
 	}
 	return err
 }
 
-// Append adds the record that follows the end. After an error the log is of no further use.
+// Append adds the record that follows the end. After an error it can be given the same record again.
 func (l *Log) Append(r Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.files) == 0 {
+	if !l.open {
 		return os.ErrClosed
+	} else if len(l.files) == 0 { // there was no room for one
+		if err := l.resume(); err != nil {
+			return err
+		}
 	}
 	if last := l.files[len(l.files)-1]; last.bytes >= min(l.limit/leastFiles, maxFileBytes) && last.first < l.end.Slot {
 		if err := l.beginFile(); err != nil {
 			return err
 		}
 	}
-	return l.write(r)
+	err := l.files[len(l.files)-1].write(l.last, r)
+	if err == nil {
+		l.end = r.SlotRoot
+	}
+	return err
 }
 
 func (l *Log) forget() {
@@ -250,6 +275,7 @@ func (l *Log) forget() {
 func (l *Log) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.open = false
 	l.forget()
 }
 

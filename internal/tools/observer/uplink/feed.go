@@ -64,8 +64,16 @@ func (l *Links) nextSource() *gateway {
 	return l.source
 }
 
+// Hold keeps further slices from the core, or lets them come again.
+func (l *Links) Hold(held bool) {
+	l.held = held
+	for _, f := range l.feeds {
+		l.poll(f)
+	}
+}
+
 func (l *Links) poll(f *feed) {
-	if !f.active || f.calling || len(f.unacked) > wire.FollowWindow-wire.MaxFoundSlices {
+	if l.held || !f.active || f.calling || len(f.unacked) > wire.FollowWindow-wire.MaxFoundSlices {
 		return
 	}
 	if f.via == nil {

@@ -35,6 +35,7 @@ type Links struct {
 	served  func(wire.Message)
 
 	feeds  map[wire.NodeID]*feed
+	held   bool
 	source *gateway // that a feed has last asked
 	// places has those of the batches in recent slices, in two generations.
 	places    [2]map[sig.Hash]wire.Place
@@ -123,7 +124,7 @@ func (l *Links) inquire(to wire.NodeID, question wire.Message, get func() (wire.
 
 // findSlice leaves a question for the newest slot unanswered. A gateway could name an old one, so the core's clock goes by the machine's.
 func (l *Links) findSlice(sequencer wire.NodeID, slot wire.Slot) {
-	if slot == 0 {
+	if slot == 0 || l.held {
 		return
 	}
 	l.inquire(sequencer, &wire.AskSlice{Slot: slot}, func() (wire.Message, error) {
