@@ -17,6 +17,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [During a migration, a sound bundle was called `malformed`](a-migration-makes-a-bundle-malformed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
+- [A quota on a parent control group passed for spare time](a-parents-quota-passed-for-spare-time.md)
 - [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)
 - [A refused read passed for a lost stripe](a-refused-read-passed-for-a-lost-stripe.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
@@ -422,6 +423,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One lying executor can hold up its chain's upgrade (open)](one-executor-holds-up-an-upgrade.md)
 - [One frozen gateway blocked a browser for 11 s](one-frozen-gateway-blocks-a-browser.md)
 - [One gateway's word ended a call, beside a good gateway](one-gateway-ends-a-call.md)
+- [Kubernetes could put a whole committee on one machine](one-machine-gets-a-whole-committee.md)
 - [One executor could stop the log](one-peer-stops-the-log.md)
 - [In containers, a restore made a real copy unasked](one-place-for-all-containers.md)
 - [One chain's refusal made `harborline account` revoke nowhere](one-refusal-revokes-nowhere.md)
@@ -581,6 +583,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [With a short patience, a leg said yes too late for the deciding leg](short-patience-times-out-a-bundle.md)
 - [A short range from a bucket made a sound file look damaged](short-range-looks-like-damage.md)
 - [A short stop of a busy chain had bundles refused](short-stop-refuses-a-busy-chain.md)
+- [A signed header kept Google Cloud Storage from being an archive](signed-header-shuts-out-google.md)
 - [A silent link was taken for a slow one](silence-counts-as-slowness.md)
 - [Silent backers of a lost train never gave its views up](silent-backers-never-give-up.md)
 - [Silent connections used up a full gateway's files](silent-connections.md)

@@ -3,11 +3,15 @@ package cputime
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/harborline/internal/base/system"
 )
 
 // figures is a file that the kernel writes anew for each read from its start.
@@ -15,26 +19,32 @@ import (
 // It stays open, and is read by a raw call, for the reason given in package socket: every executor reads these several times a
 // second, just before a report.
 type figures struct {
-	path   func() string
+	path   string
 	absent bool
 	fd     int
 	buffer []byte // nil until the file is open
 }
 
-// The files are guarded by the machine's lock. The second is that of the process's control group, under version 2 of those.
+// The files are guarded by the machine's lock.
 var (
-	machineStat = figures{path: func() string { return "/proc/stat" }}
-	groupStat   = figures{path: func() string {
-		groups, _ := os.ReadFile("/proc/self/cgroup")
-		return "/sys/fs/cgroup" + valueOf(string(groups), "0::") + "/cpu.stat"
-	}}
+	machineStat = figures{path: "/proc/stat"}
+	groupStats  = sync.OnceValue(func() []figures { return groupStatsIn("/") })
 )
+
+// groupStatsIn includes the groups above the process's own, since each counts only the pauses for its own quota.
+func groupStatsIn(root string) (stats []figures) {
+	groups, _ := system.ControlGroups(os.DirFS(root))
+	for _, group := range groups {
+		stats = append(stats, figures{path: filepath.Join(root, group, "cpu.stat")})
+	}
+	return stats
+}
 
 // text is empty if the file cannot be read.
 func (f *figures) text() string {
 	if f.buffer == nil && !f.absent {
 		var err error
-		if f.fd, err = unix.Open(f.path(), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		if f.fd, err = unix.Open(f.path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 			f.buffer = make([]byte, 1<<10)
 		}
 		f.absent = errors.Is(err, unix.ENOENT)
@@ -63,11 +73,21 @@ func valueOf(text, key string) string {
 func readUsage() usage {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed) // without any, nothing is counted
-	return parseUsage(machineStat.text(), groupStat.text(), &allowed)
+	u := parseUsage(machineStat.text(), &allowed)
+	u.throttled = pausesOf(groupStats())
+	return u
+}
+
+func pausesOf(groups []figures) (sum uint64) {
+	for i := range groups {
+		pauses, _ := strconv.ParseUint(valueOf(groups[i].text(), "nr_throttled "), 10, 64) // a group without a quota has none
+		sum += pauses
+	}
+	return sum
 }
 
 // parseUsage reads lines such as "cpu7 user nice system idle iowait irq softirq steal guest", as in proc_stat(5).
-func parseUsage(stat, group string, allowed *unix.CPUSet) (u usage) {
+func parseUsage(stat string, allowed *unix.CPUSet) (u usage) {
 	const idle, iowait, steal, fields = 4, 5, 8, 9
 	for line := range strings.Lines(stat) {
 		line, ofProcessor := strings.CutPrefix(line, "cpu")
@@ -92,6 +112,5 @@ func parseUsage(stat, group string, allowed *unix.CPUSet) (u usage) {
 			}
 		}
 	}
-	u.throttled, _ = strconv.ParseUint(valueOf(group, "nr_throttled "), 10, 64) // a group without a quota has none
 	return u
 }

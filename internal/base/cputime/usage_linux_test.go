@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -20,8 +21,18 @@ intr 1 2 3
 	var allowed unix.CPUSet
 	allowed.Set(1)
 	allowed.Set(12)
-	require.Equal(t, usage{busy: 63, idle: 5700, stolen: 5000, throttled: 3}, parseUsage(stat, "nr_periods 9\nnr_throttled 3\n", &allowed))
+	require.Equal(t, usage{busy: 63, idle: 5700, stolen: 5000}, parseUsage(stat, &allowed))
 	require.NotZero(t, readUsage().busy)
+}
+
+func TestTheQuotaOfAParentGroupCounts(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root, fstest.MapFS{
+		"proc/self/cgroup":                              {Data: []byte("0::/few.slice/node.service\n")},
+		"sys/fs/cgroup/few.slice/cpu.stat":              {Data: []byte("nr_periods 9\nnr_throttled 3\n")},
+		"sys/fs/cgroup/few.slice/node.service/cpu.stat": {Data: []byte("nr_periods 9\nnr_throttled 4\n")},
+	}))
+	require.EqualValues(t, 3+4, pausesOf(groupStatsIn(root)))
 }
 
 func TestAMachineIsCrowdedIfItIsBusyOrThrottledOrUnknown(t *testing.T) {
@@ -40,10 +51,10 @@ func BenchmarkReadUsage(b *testing.B) {
 
 func TestAFileThatStaysOpenGivesItsPresentTextWhateverItsLength(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "figures")
-	f := figures{path: func() string { return path }}
+	f := figures{path: path}
 	for _, text := range []string{"short", strings.Repeat("x", 1<<10), strings.Repeat("long", 5000), ""} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		require.Equal(t, text, f.text())
 	}
-	require.Empty(t, (&figures{path: func() string { return path + "-absent" }}).text())
+	require.Empty(t, (&figures{path: path + "-absent"}).text())
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 
 	"harborline.example/harborline/internal/base/system"
 	"harborline.example/harborline/internal/base/textfile"
@@ -66,11 +67,21 @@ func newBucket(endpoint, region, name, credentials string) *bucket {
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		Retryer: aws.NopRetryer{}, // each caller has its own way to try again
+		APIOptions: []func(*middleware.Stack) error{leaveEncodingUnsigned},
+		Retryer:    aws.NopRetryer{}, // each caller has its own way to try again
 		// The SDK's own checksums go in a trailer, which not every server knows. So put gives a Content-MD5.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	})}
+}
+
+// leaveEncodingUnsigned has the SDK set Accept-Encoding only after it has signed, since Google's front end changes that header.
+func leaveEncodingUnsigned(stack *middleware.Stack) error {
+	step, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(step, middleware.After)
 }
 
 // hangUpIfStuck closes the idle connections after a call that got no answer, since they have likely died with its own.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -163,5 +164,23 @@ func TestSettingsThatCannotWorkInAPodAreExplained(t *testing.T) {
 		_, err = kubernetes.Write(net, apps.Catalog{})
 		require.ErrorContains(t, err, want)
 		require.True(t, layout.IsNew(filepath.Join(net, "nodes", "sequencer-0")))
+	}
+}
+
+// The scheduler spreads pods only over the machines that exist, and an autoscaler adds one only for a pod that fits on none.
+func TestNoMachineMayGetMoreOfACommitteeThanMayBeAbsent(t *testing.T) {
+	for zones, want := range map[string]map[string]any{
+		`{ name = "a" }, { name = "b" }, { name = "c" }, { name = "d" }`: {"sequencer-0": nil, "executor-own-0": nil, "gateway-0": nil},
+		`{ name = "a" }`: {"sequencer-0": 4, "storage-0": 4, "executor-own-0": 3, "shared-tail-0": 3, "gateway-0": 2},
+	} {
+		net, err := create(t, regexp.MustCompile(`zone = .*`).ReplaceAllString(topology, "zone = ["+zones+"]"))
+		require.NoError(t, err)
+		_, err = kubernetes.Write(net, apps.Catalog{})
+		require.NoError(t, err)
+		all := manifests(t, net, kubernetes.NetworkFile)
+		for name, machines := range want {
+			spread := at(all["StatefulSet/"+name], "spec", "template", "spec", "topologySpreadConstraints", 0)
+			require.Equal(t, machines, at(spread, "minDomains"), name)
+		}
 	}
 }

@@ -26,6 +26,8 @@ type node struct {
 	role                   wire.Role
 	// committee names the nodes of which only one may be stopped at a time.
 	committee string
+	// machines is how many its zone needs, so that none has more of its committee than may be absent.
+	machines  int
 	resources layout.Resources
 	ports     []port
 	// public and secret have its files, by their paths from its folder.
@@ -58,6 +60,7 @@ func resourcesOf(k *layout.Kubernetes, role wire.Role) layout.Resources {
 // findNodes returns the members whose addresses are in the cluster's namespace.
 func findNodes(dir string, k *layout.Kubernetes, network *wire.Network, apps layout.Bundled) (nodes []*node, _ error) {
 	leads, named := leadingChains(network), map[string]sig.PublicKey{}
+	shares := map[share][]*node{}
 	for _, id := range network.Nodes() {
 		member := network.Member(id)
 		name, served, err := k.ServiceAt(member.Address)
@@ -67,13 +70,16 @@ func findNodes(dir string, k *layout.Kubernetes, network *wire.Network, apps lay
 			err = fmt.Errorf("another node has the Service %s: give each a host name of its own", name)
 		}
 		n := &node{name: name, image: k.Image, role: id.Role, committee: id.Role.String(), resources: resourcesOf(k, id.Role)}
+		own := network.Sequencers()
 		switch {
 		case err != nil:
+		case id.Role == wire.RoleGateway:
+			own = network.Gateways()
 		case id.Role == wire.RoleStorage:
 			group, _ := network.Position(id.Index)
-			n.committee = fmt.Sprint("storage-group-", group)
+			n.committee, own = fmt.Sprint("storage-group-", group), network.Group(group)
 		case id.Role == wire.RoleExecutor:
-			n.committee = fmt.Sprint("chain-", leads[id.Chain])
+			n.committee, own = fmt.Sprint("chain-", leads[id.Chain]), network.Executors(id.Chain)
 			n.image, err = k.ImageFor(network.Chain(id.Chain).Name, network.Chain(id.Chain).App, apps)
 		}
 		var found bool
@@ -87,8 +93,26 @@ func findNodes(dir string, k *layout.Kubernetes, network *wire.Network, apps lay
 			return nil, fmt.Errorf("%s: %w", network.Name(id), err)
 		}
 		nodes, named[name] = append(nodes, n), member.Key
+		shares[share{own, n.zone}] = append(shares[share{own, n.zone}], n)
+	}
+	for share, members := range shares {
+		spare := share.committee.Absent
+		if members[0].role == wire.RoleGateway {
+			spare = len(share.committee.Held()) - 1
+		}
+		for _, n := range members {
+			if spare > 0 { // or else the loss of any machine stops it
+				n.machines = (len(members) + spare - 1) / spare
+			}
+		}
 	}
 	return nodes, nil
+}
+
+// share names the members of a committee in one zone.
+type share struct {
+	committee *wire.Committee
+	zone      string
 }
 
 // leadingChains gives each chain the first of those to which shared executors join it. A pod can have only one disruption budget.

@@ -142,10 +142,14 @@ func (c cluster) statefulSet(n *node, common map[string][]byte) object {
 		volumes = append(volumes, object{"name": "data", "emptyDir": object{}})
 	}
 	pod["volumes"], pod["terminationGracePeriodSeconds"] = volumes, stopSeconds
-	pod["topologySpreadConstraints"] = []object{{
+	spread := object{
 		"topologyKey": "kubernetes.io/hostname", "maxSkew": 1, "whenUnsatisfiable": "DoNotSchedule", "nodeTaintsPolicy": "Honor",
 		"labelSelector": object{"matchLabels": committeeLabels(n.committee)},
-	}}
+	}
+	if n.machines > 1 { // with fewer, each takes one pod and the rest wait, so that an autoscaler adds machines
+		spread["minDomains"] = n.machines
+	}
+	pod["topologySpreadConstraints"] = []object{spread}
 	return c.object("apps/v1", "StatefulSet", n.name, n.labels(), object{"spec": spec})
 }
 
