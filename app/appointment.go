@@ -28,15 +28,17 @@ func (s Scheduler) Signer(id wire.ID) Account {
 
 // Appointment is a scheduled call in the state.
 type Appointment struct {
-	By     Scheduler
-	At     wire.Time
-	Asked  wire.Time // the past time that At stands for, or 0
-	Method string
-	Args   []byte
+	By    Scheduler
+	At    wire.Time
+	Asked wire.Time // the past time that At stands for, or 0
+	// Earliest, unless 0, is how early it may have been due at first. A forfeit has made it, or the call that has.
+	Earliest wire.Time
+	Method   string
+	Args     []byte
 }
 
-// pastMark comes before Asked. No method is so long.
-const pastMark = 127
+// pastMark comes before Asked, and lateMark before Earliest. No method is so long.
+const pastMark, lateMark = 127, 126
 
 // turn is its place in its scheduler's queue.
 func (a *Appointment) turn() wire.Time { return cmp.Or(a.Asked, a.At) }
@@ -49,6 +51,10 @@ func (a *Appointment) Code(c *codec.Coder) {
 	past := a.Asked != 0
 	if c.Mark(pastMark, &past); past {
 		codec.Uint(c, &a.Asked)
+	}
+	late := a.Earliest != 0
+	if c.Mark(lateMark, &late); late {
+		codec.Uint(c, &a.Earliest)
 	}
 	c.String(&a.Method, wire.MaxNameBytes)
 	c.Bytes(&a.Args, MaxScheduledArgsBytes)

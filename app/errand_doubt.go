@@ -24,6 +24,9 @@ func ErrandInDoubt(get func(key string) []byte, id sig.Hash, doubted wire.Time) 
 	return codec.Decode(get(UnnamedAppointmentKey(id)), &a) == nil && json.Unmarshal(a.Args, &l) == nil && l.inDoubt(doubted)
 }
 
+// ErrandIsOpen reports whether an errand has neither committed nor ended.
+func ErrandIsOpen(get func(key string) []byte, id sig.Hash) bool { return get(errandKey(id)) != nil }
+
 // ErrandEndedBy returns the id of the errand that a call of errand.Lapse is for.
 func ErrandEndedBy(args []byte) sig.Hash {
 	var l lapsing

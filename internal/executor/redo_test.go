@@ -317,6 +317,12 @@ func TestAChainThatVotedOnALostBatchGoesOnByAForfeit(t *testing.T) {
 func TestAForfeitThatWasNotNeededKeepsEveryBundleWhole(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(t, seed, 2)
+		move := func(from, to uint32) {
+			s := w.sign("pay", payment{from, to, 1}, 1, 2)
+			w.submit(0, s)
+			require.Equal(t, wire.Committed, w.outcome(0, s).Reason.Cause)
+		}
+		move(1, newcomer) // the load may drain the account from which requireWell pays
 		sent := w.load(15*time.Second, 1)
 		c := w.nominate(2, "")
 		c.NewResults, c.Forfeit = true, true
@@ -324,6 +330,7 @@ func TestAForfeitThatWasNotNeededKeepsEveryBundleWhole(t *testing.T) {
 		w.log.amend(wire.Change{Revision: 1, Checkpoint: c})
 		sent = append(sent, w.load(5*time.Second, 1)...)
 		w.Run(8 * time.Second)
+		move(newcomer, 1)
 		w.requireWell()
 		for _, s := range sent {
 			one, other := w.outcomes[outcomeKey{0, 1, s.Header.ID()}], w.outcomes[outcomeKey{0, 2, s.Header.ID()}]

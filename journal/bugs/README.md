@@ -236,6 +236,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a forfeit, an errand that had committed lapsed too](forfeit-lapses-a-committed-errand.md)
 - [A forfeit made scheduled calls anew, and their errands paid twice](forfeit-pays-errands-twice.md)
 - [A forfeit placed an errand after its bundle, and it paid twice](forfeit-places-an-errand-after-its-bundle.md)
+- [A forfeit ran calls at other times, so an errand lapsed though its bundle stood](forfeit-runs-calls-at-other-times.md)
 - [A forfeited leg was shown as committed](forfeited-leg-shown-as-committed.md)
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)

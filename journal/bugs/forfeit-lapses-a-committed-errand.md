@@ -16,7 +16,6 @@ still settles it. Otherwise it is refused as `no_errand`, and at its end it emit
 
 **Cost.** Version 7 (`UndatedErrands`, `BlindForfeits`): 26 bytes of state for each errand, and one more read for each of its legs and for its end. Innocent errands that were open at the loss also end without `Lapsed`. Clients of 0.6.0 show a forfeited errand as open.
 
-**What is left.** A call that had waited for a hold runs earlier in a forfeit, so its errand gets an earlier end and another id. If the first errand's bundle was ordered between the two ends, `Lapsed` runs before the loss shows. An errand that
-this places at once is still open at the loss, and so is in doubt.
+**What was left** is [another bug](forfeit-runs-calls-at-other-times.md).
 
 **Tests.** `TestAnErrandThatALostBatchMayHaveCarriedDoesNotLapse`, `…IsNotCarriedAgain` and `TestAnErrandThatAForfeitHasPlacedAnewDoesNotLapse`.

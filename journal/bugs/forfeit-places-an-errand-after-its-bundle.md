@@ -21,9 +21,6 @@
 **Cost.** Version 7 (`BlindForfeits`). A chain that has forfeited keeps a key for each open errand, and one for each kind of unmatched bundle. If the call that placed an errand is lost, the next errand with the same terms ends as forfeited in its place.
 Other chains read one more key for each scheduled call, and compare the names of a commit's events. That was not measured.
 
-**What is left.** Both have a test that is expected to fail. A pass over the log before the replay would mend the first, if the bundle is kept.
+**What was left** is [another bug](forfeit-runs-calls-at-other-times.md), whose fix also took up the third option above.
 
-- A call that had waited for a hold runs earlier, and so does its errand's end. If the bundle came between the two ends, `Lapsed` runs. A retry with the same terms is not carried, if the bundle is kept.
-- Two or more scheduled calls lead from the leg to the errand, the log is idle, and the bundle is lost or its terms name a time. The errand can then come too late for either fact.
-
-**Tests.** `TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited` and `TestAnErrandThatAForfeitEndsBeforeItsBundleIsNotCarriedAtItsNextTry`.
+**Tests.** `TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited`.

@@ -72,7 +72,8 @@ func (c *Chain) openLeg(v *wire.Verdict) *item {
 // count takes an admitted report.
 func (c *Chain) count(r *wire.Report) error {
 	if r.MadeBy(c.cfg.Chain) {
-		switch c.awaitReport(r); {
+		c.awaitReport(r)
+		switch c.strayAtReport(r); {
 		case c.forfeits():
 		case len(c.unconfirmed) > 0 && c.sameReport(c.unconfirmed[0].Report, r):
 			c.unconfirmed = slices.Delete(c.unconfirmed, 0, 1)
@@ -148,13 +149,16 @@ func (c *Chain) resolve(it *item, reason wire.Reason, culprit wire.ChainID) {
 		return
 	case voted:
 		c.releaseHolds(it, reason.Cause != wire.Committed)
+		if reason.Cause == wire.Committed && it.shared && !c.forfeits() {
+			if c.rerun(it); c.failure != nil && c.mayStray() {
+				c.failure = nil
+				c.stray()
+			}
+		}
 		if reason.Cause == wire.Committed && c.forfeits() {
 			c.commitOrForfeit(it)
 			return
 		} else if reason.Cause == wire.Committed {
-			if it.shared {
-				c.rerun(it)
-			}
 			c.slideUnder(&it.effect)
 		}
 	default:
@@ -190,6 +194,7 @@ func (c *Chain) conclude(it *item, e *effect, reason wire.Reason, culprit wire.C
 			}
 		}
 		c.followErrands(it, e.events)
+		c.passLagOn(it, e.touches)
 	}
 	if it.isScheduled() && reason.Cause != wire.Committed && reason.Cause != wire.Failed {
 		c.retryScheduled(it)

@@ -55,9 +55,10 @@ type Chain struct {
 	// For the slot being stepped.
 	out            *Output
 	blocks         wire.EVMBlocks
-	block          uint64 // the slot's own, or 0 unless the chain runs the EVM
-	toldTime       bool   // the slice is not empty
-	asksTime       bool   // so it sends a report, even without verdicts
+	block          uint64    // the slot's own, or 0 unless the chain runs the EVM
+	strayed        wire.Slot // as at strayedKey, or 0 if that forfeit has ended
+	toldTime       bool      // the slice is not empty
+	asksTime       bool      // so it sends a report, even without verdicts
 	ready          turns
 	verdicts       []wire.Verdict
 	withdrawals    []wire.Withdrawal
@@ -147,7 +148,7 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 			in.Slot, c.slot, timer)
 	}
 	c.begin(final, &in)
-	if c.forfeits() {
+	if c.recallStraying(); c.forfeits() {
 		c.dropVerdicts()
 	}
 	for i := range in.Reports {
@@ -158,6 +159,7 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	if c.failure != nil {
 		return nil, c.failure
 	}
+	c.strayAtLoss(in.Batches)
 	c.fireTimers()
 	c.wakeUntimed()
 	if err := c.migrate(); err != nil {
@@ -192,7 +194,7 @@ func (c *Chain) hasWorked() bool {
 func (c *Chain) admitBatches(final Store, in *Input) {
 	for i := range in.Batches {
 		c.lastWork, c.lastBatch = c.slot, c.slot
-		if c.boundGrowth(); len(in.Batches[i].Entries) == 0 { // as a lost one is
+		if c.boundGrowth(); in.Batches[i].mayBeLost() {
 			c.doubtErrands()
 		}
 		c.admitBatch(&in.Batches[i], final, in.Lagging)

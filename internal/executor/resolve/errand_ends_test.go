@@ -53,6 +53,7 @@ type home struct {
 	*lone
 	slices []resolve.Input
 	calls  wire.Calls
+	lost   []wire.Slot // whose batches every redo lacks
 }
 
 func newHome(t *testing.T, rules wire.Rules) *home {
@@ -123,7 +124,7 @@ func (h *home) redo(forfeit bool, lost ...wire.Slot) {
 	}
 	h.replica, h.outcomes, h.calls, h.own = replica{Chain: versioned.New(h.config), state: resolve.Map{}}, nil, nil, nil
 	for _, in := range h.slices {
-		if slices.Contains(lost, in.Slot) {
+		if slices.Contains(lost, in.Slot) || slices.Contains(h.lost, in.Slot) {
 			in.Batches = []resolve.Batch{{}}
 		}
 		h.slot = in.Slot
@@ -217,15 +218,14 @@ func TestAForfeitKeepsAnErrandThatCommittedAfterItsEnd(t *testing.T) {
 	})
 }
 
-// A leg runs at a later time in a forfeit, so the errand that it places gets another id than the one that was carried.
-func TestAnErrandThatAForfeitHasPlacedAnewDoesNotLapse(t *testing.T) {
+func TestAForfeitThatHasLostNothingKeepsTheErrandOfALeg(t *testing.T) {
 	underSixthAndLater(t, func(h *home) func(*testing.T) {
 		h.yes(h.order(true, 1, "pay", "a"))
 		h.yes(h.carry(h.newest()))
 		h.idle(2)
 		h.redo(true)
 		h.idle(settled)
-		return func(t *testing.T) { h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited) }
+		return func(t *testing.T) { h.requireEnds(t, 1, 0, errand.EventPlaced, errand.EventDone) }
 	})
 }
 

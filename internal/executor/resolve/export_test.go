@@ -18,7 +18,7 @@ import (
 var forOneSlot = map[reflect.Type][]string{
 	reflect.TypeFor[Chain](): {
 		"cfg", "ids", "keys", "uncovered", "sealer", "hashing", "out", "call", "trialFuel", "outcomeBytes", "spare", "spareForecasts",
-		"slabs", "predictor", "prefetchedTo", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch",
+		"slabs", "predictor", "prefetchedTo", "guessing", "counts", "giveUp", "guard", "counterparts", "unretired", "lastBatch", "strayed",
 		"items", "senders", "forecasts", // which comparable lists in no order
 	},
 	reflect.TypeFor[migration](): {"left"},

@@ -3,7 +3,6 @@ package resolve
 import (
 	"cmp"
 
-	"harborline.example/harborline/internal/protocol/quirk"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -13,16 +12,7 @@ import (
 
 var forfeited = wire.Reason{Cause: wire.Failed, Name: "forfeited", Detail: "its bundle committed, but the chain has lost what this leg needs"}
 
-// forfeits holds for a little longer if an admitted yes may still be open, since that leg has no holds.
-func (c *Chain) forfeits() bool {
-	until := c.cfg.Forfeit
-	return until != 0 && (c.slot <= until || (c.confirmed <= until && c.slot <= c.confirmed+c.cfg.Params.Deadline))
-}
-
-// heedsErrandsInForfeit goes by the rules that admitted the forfeit, since only that has given the earlier slots their results.
-func (c *Chain) heedsErrandsInForfeit() bool {
-	return c.forfeits() && !quirk.Of(quirk.Under(max(c.cfg.ForfeitRules, c.cfg.App.Rules()))).BlindForfeits
-}
+func (c *Chain) heedsErrandsInForfeit() bool { return c.forfeits() && !c.blindForfeit() }
 
 // dropVerdicts begins each such slot. Only the first finds anything to drop.
 func (c *Chain) dropVerdicts() {

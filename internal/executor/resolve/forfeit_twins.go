@@ -6,24 +6,22 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// A forfeit runs a leg at its commit, so what follows from the leg's time comes later than at first. An errand may then be placed
+// A chain that has strayed runs a leg at its commit, so what follows from the leg's time comes later than at first. An errand may then be placed
 // under another id, and after the bundle that carried it. Two facts put such a twin in doubt:
 //
 //   - The log has that bundle, and so the errand's terms. The chain counts it as unmatched, until an errand with the same terms,
 //     but for their end, has ended as forfeited.
-//   - The bundle may be lost, or the terms may name a time. But the chain knows by how much its legs were late, and so how early a
-//     scheduled call may have placed its errand at first.
+//   - The bundle may be lost, or the terms may name a time. But the chain knows by how much its legs were late, and each
+//     appointment says how early it may have been due at first.
 
 // lagKey has, as a counter, the most that a forfeit has added to the time that a leg saw.
 var lagKey = app.DoubtKey + "l"
-
-// overdueKey has, as a counter, when the chain last started a scheduled call that may have been due by its last loss at first.
-var overdueKey = app.DoubtKey + "o"
 
 const likenessBytes = 24
 
@@ -58,10 +56,33 @@ func (c *Chain) noteLag(it *item) {
 	}
 }
 
-// noteOverdue precedes a scheduled call. The log tells the time when the call was due at first, and may then be silent for long.
-func (c *Chain) noteOverdue(due wire.Time) {
-	if lag := wire.Time(c.finalCount(lagKey)); lag != 0 && due <= c.doubted()+lag {
-		c.setCount(overdueKey, uint64(c.time))
+// lagOf is the most by which a call that commits now is later than it was at first. A scheduled call waits for a slice that tells the
+// time, and an idle log has those only where the chain needed them at first. So each passes on its own wait too, until even the
+// earliest of its times is past the last loss.
+func (c *Chain) lagOf(it *item) (lag wire.Time) {
+	forfeits := c.heedsErrandsInForfeit()
+	if forfeits {
+		lag = wire.Time(c.finalCount(lagKey))
+	}
+	if it.earliest != 0 && (forfeits || it.earliest <= c.doubted()) {
+		lag = max(lag, c.time-min(it.earliest, c.time))
+	}
+	return lag
+}
+
+// passLagOn follows a commit's writes. Each call of a loop takes a slot, so the earliest times move on even if it asks for no pause.
+func (c *Chain) passLagOn(it *item, touches []touch) {
+	if it.earliest == 0 && c.strayed == 0 {
+		return
+	}
+	lag := c.lagOf(it)
+	for i := range touches {
+		if t := &touches[i]; lag != 0 && t.written && t.value != nil && app.IsAppointmentKey(t.key) {
+			if a := app.DecodeAppointment(t.value); a.Earliest == 0 { // or the call has only moved it
+				a.Earliest = max(a.At-min(lag, a.At), it.earliest.Add(c.cfg.Params.SlotInterval()))
+				c.keys.write(t.cell, codec.Encode(&a))
+			}
+		}
 	}
 }
 
@@ -90,13 +111,13 @@ func (c *Chain) followErrands(it *item, events []wire.Event) {
 			c.keys.write(c.keys.get(key), nil)
 		}
 	} else if has(errand.EventPlaced) && (c.heedsErrandsInForfeit() || c.doubted() != 0) {
-		var lag uint64
+		var lag wire.Time
 		if it.isScheduled() { // any other call has its place in the log
-			lag = c.finalCount(lagKey)
+			lag = c.lagOf(it)
 		}
 		for _, news := range errand.Read(c.cfg.Chain, events) {
 			if e := news.Placed; e != nil {
-				c.keys.write(c.keys.get(noteKey(e.ID)), slices.Concat(likenessOf(e.Bytes), app.EncodeCounter(lag)))
+				c.keys.write(c.keys.get(noteKey(e.ID)), slices.Concat(likenessOf(e.Bytes), app.EncodeCounter(uint64(lag))))
 			}
 		}
 	}
@@ -114,8 +135,6 @@ func (c *Chain) doubtedFor(id sig.Hash) wire.Time {
 	} else if c.finalCount(unmatchedKey(note[:likenessBytes])) > 0 {
 		return math.MaxInt64
 	}
-	if lag, _ := app.DecodeCounter(note[likenessBytes:]); lag != 0 {
-		return max(doubted+wire.Time(lag), wire.Time(c.finalCount(overdueKey)))
-	}
-	return doubted
+	lag, _ := app.DecodeCounter(note[likenessBytes:])
+	return doubted + wire.Time(lag)
 }

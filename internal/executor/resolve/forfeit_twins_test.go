@@ -2,6 +2,7 @@ package resolve_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -31,6 +32,11 @@ func newTwinsHome(t *testing.T) *home {
 	app.Call(a, "planRelay", "", func(ctx *app.Context, memo string) (app.None, error) {
 		return app.None{}, ctx.Schedule(memo, ctx.Time().Add(time.Second), "relay", memo)
 	})
+	loop := func(ctx *app.Context, memo string) error {
+		return errors.Join(ctx.Schedule(memo, ctx.Time(), "payday", memo), ctx.Schedule("loop", ctx.Time().Add(time.Second), "loop", memo))
+	}
+	app.Scheduled(a, "loop", "", loop)
+	app.Call(a, "planLoop", "", func(ctx *app.Context, memo string) (app.None, error) { return app.None{}, loop(ctx, memo) })
 	app.Call(a, "hold", "", func(ctx *app.Context, _ string) (app.None, error) {
 		ctx.Set("held", []byte{1})
 		return app.None{}, nil
@@ -43,6 +49,13 @@ func newTwinsHome(t *testing.T) *home {
 	h.digests = sha256.New()
 	h.onStep = func(in resolve.Input, _ *resolve.Output) { h.slices = append(h.slices, in) }
 	return h
+}
+
+// loseACall has a forfeit stray, long before anything that follows.
+func (h *home) loseACall() {
+	h.order(false, 3, "paid", "other")
+	h.lost = append(h.lost, h.slot)
+	h.idle(2 * wageLife)
 }
 
 // awaitErrand idles until the chain has placed so many, and returns the last.
@@ -68,7 +81,7 @@ func TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited(t *testing.T) {
 		{"a scheduled call stands between", "planRelay", "a", false},
 		{"its bundle is lost", "plan", "a", true},
 		{"its terms name the leg's time", "planDated", "a", false},
-		{"it is later than the leg was", "planBackOff", timeOf(1), false},
+		{"it is later than the leg was", "planBackOff", timeOf(2*wageLife + 2), false},
 	} {
 		for _, then := range []string{"nobody carries it", "it is carried", "the log is silent"} {
 			t.Run(c.name+", and "+then, func(t *testing.T) {
@@ -76,6 +89,7 @@ func TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited(t *testing.T) {
 				h := newTwinsHome(t)
 				h.config.Params.Deadline, h.config.Params.ReportAge = 12, 4 // so that the errand outlasts the forfeit
 				h.replica.Chain = versioned.New(h.config)
+				h.loseACall()
 				yes := h.order(true, 1, c.method, c.args)
 				h.idle(8)
 				h.yes(yes)
@@ -104,36 +118,52 @@ func TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited(t *testing.T) {
 	}
 }
 
+// A leg runs later once the chain has strayed, so its errand gets another id than the one that was carried.
+func TestAnErrandThatAForfeitHasPlacedAnewDoesNotLapse(t *testing.T) {
+	t.Parallel()
+	for pause := range wageLife {
+		h := newTwinsHome(t)
+		h.loseACall()
+		h.yes(h.order(true, 1, "pay", "a"))
+		h.idle(pause)
+		yes := h.carry(h.newest())
+		h.idle(5) // so that the new end may come between the bundle and its commit
+		h.yes(yes)
+		paid := h.count("paid a")
+		h.redo(true)
+		h.idle(settled)
+		if paid == 1 {
+			h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
+		}
+	}
+}
+
 // Each scheduled call waits for a slice that tells the time, so the second of two is later than the leg was.
 func TestALostErrandThatAForfeitPlacesByTwoScheduledCallsDoesNotLapse(t *testing.T) {
 	t.Parallel()
-	var lapses uint64
-	for pause := range 12 {
+	for pause := range 24 {
 		h := newTwinsHome(t)
+		if pause >= 12 {
+			h.loseACall()
+		}
 		yes := h.order(true, 1, "planRelay", "a")
-		h.idle(pause)
+		h.idle(pause % 12)
 		h.yes(yes)
 		yes = h.carry(h.awaitErrand(1))
 		h.yes(yes)
 		h.idle(100)
 		h.redo(true, yes.Place.Slot)
 		h.idle(settled)
-		lapses += h.count("lapsed a")
+		h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
 	}
-	showLapses(t, lapses)
 }
 
-func showLapses(t *testing.T, lapses uint64) {
-	var broken error
-	if lapses > 0 {
-		broken = fmt.Errorf("an errand's Lapsed ran %d times, though its bundle stands", lapses)
-	}
-	knownbug.Shows(t, broken)
-}
-
-// lapseEarly has a call wait for a hold, which it does not in a forfeit. Its errand's bundle comes between the two ends.
-func lapseEarly(t *testing.T) *home {
+// endEarly has a call wait for a hold, which it does not once the chain has strayed. Its errand's bundle comes between the two ends.
+func endEarly(t *testing.T, strays bool) *home {
 	h := newTwinsHome(t)
+	if strays {
+		h.loseACall()
+	}
 	yes := h.order(true, 2, "hold", "")
 	h.order(false, 1, "planHeld", "a")
 	h.idle(10)
@@ -147,15 +177,56 @@ func lapseEarly(t *testing.T) *home {
 	return h
 }
 
-func TestAnErrandThatAForfeitEndsBeforeItsBundleDoesNotLapse(t *testing.T) {
+func TestAnErrandWhoseCallHadWaitedForAHoldDoesNotLapseInAForfeit(t *testing.T) {
 	t.Parallel()
-	showLapses(t, lapseEarly(t).count("lapsed a"))
+	endEarly(t, false).requireEnds(t, 1, 0, errand.EventPlaced, errand.EventDone)
+	endEarly(t, true).requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
 }
 
-func TestAnErrandThatAForfeitEndsBeforeItsBundleIsNotCarriedAtItsNextTry(t *testing.T) {
+func TestAnErrandThatNoBundleHasCarriedLapsesAtTheEndOfAForfeit(t *testing.T) {
 	t.Parallel()
-	h := lapseEarly(t)
+	h := newTwinsHome(t)
+	h.loseACall()
 	h.order(false, 1, "pay", "a")
+	h.idle(5 * wageLife)
+	h.redo(true)
+	h.requireEnds(t, 0, 0, errand.EventPlaced)
+	h.idle(settled)
+	h.requireEnds(t, 0, 1, errand.EventPlaced, errand.EventLapsed)
+}
+
+func TestALoopThatAForfeitHasMadeLateComesOutOfDoubt(t *testing.T) {
+	t.Parallel()
+	h := newTwinsHome(t)
+	h.loseACall()
+	yes := h.order(true, 1, "planLoop", "a")
+	h.idle(3)
+	h.yes(yes)
+	h.idle(50)
+	h.loseACall()
+	h.redo(true)
+	h.idle(2 * settled)
+	told, _ := h.news()
+	require.Contains(t, told, errand.EventForfeited)
 	h.yes(h.carry(h.newest()))
-	require.Zero(t, h.count("paid a"))
+	require.EqualValues(t, 1, h.count("paid a"))
+}
+
+// Whether the call was due before the loss at first depends on the program, and the log has nothing else of the bundle.
+func TestALostErrandWhoseDelayGrewWithItsLegsTimeDoesNotLapse(t *testing.T) {
+	t.Parallel()
+	h := newTwinsHome(t)
+	h.loseACall()
+	yes := h.order(true, 1, "planBackOff", timeOf(h.slot+1))
+	h.idle(8)
+	h.yes(yes)
+	yes = h.carry(h.awaitErrand(1))
+	h.yes(yes)
+	h.redo(true, yes.Place.Slot)
+	h.idle(settled)
+	var broken error
+	if h.count("lapsed a") > 0 {
+		broken = errors.New("an errand's Lapsed ran, though its bundle stands")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -41,6 +41,7 @@ type item struct {
 	messages []wire.LegMessage
 	amounts  *amounts    // nil unless the bundle has open amounts; it gathers their values too
 	header   []byte      // encoded, if the chain may come to withdraw from its bundle
+	earliest wire.Time   // of a scheduled call: as its appointment had it
 	refusal  wire.Reason // of a call that was overtaken or met a limit on arrival, and only has to say so
 
 	// How far it has come.

@@ -77,13 +77,12 @@ func (c *Chain) startScheduled() {
 			continue
 		}
 		appointment, due := c.dueAt(k)
-		if !due {
+		if !due || c.putsLapseOff(k, appointment) {
 			passed++
 			continue
 		}
 		c.keys.write(k, nil)
 		c.guessing.note(touch{key: k.key, written: true})
-		c.noteOverdue(appointment.At)
 		c.startAppointment(appointment, started)
 		started++
 	}
@@ -118,7 +117,7 @@ func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 	c.position++
 	it := c.spare.take()
 	it.position, it.place, it.method, it.args = c.position, wire.Place{Slot: c.slot, Batch: wire.ScheduledBatch}, a.Method, a.Args
-	it.id = wire.ScheduledID(c.cfg.Chain, c.slot, number)
+	it.id, it.earliest = wire.ScheduledID(c.cfg.Chain, c.slot, number), a.Earliest
 	it.signer = a.By.Signer(it.id) // so each stands in a line of its own
 	it.sender = c.senders.find(&it.signer)
 	if c.try(it); !it.kept {
@@ -128,7 +127,7 @@ func (c *Chain) startAppointment(a app.Appointment, number uint32) {
 
 // retryScheduled follows the abort of a scheduled call that its application has not refused.
 func (c *Chain) retryScheduled(it *item) {
-	again := app.Appointment{By: app.SchedulerOf(it.signer), At: c.time.Add(retryAfter), Method: it.method, Args: it.args}
+	again := app.Appointment{By: app.SchedulerOf(it.signer), At: c.time.Add(retryAfter), Earliest: it.earliest, Method: it.method, Args: it.args}
 	key := app.UnnamedAppointmentKey(it.id)
 	if c.quirks().NameableRetries {
 		key = app.AppointmentKey(it.id)

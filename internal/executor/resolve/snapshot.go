@@ -178,8 +178,8 @@ func (it *item) Code(c *codec.Coder) {
 // itemEntry is the part of an item that never changes.
 type itemEntry item
 
-// longItemMark comes before the parts that most items lack. No method is so long.
-const longItemMark = 127
+// These come before the parts that most items lack. No method is so long.
+const longItemMark, earliestMark = 127, 126
 
 func (it *itemEntry) Code(c *codec.Coder) {
 	codec.Uint(c, &it.position)
@@ -192,6 +192,12 @@ func (it *itemEntry) Code(c *codec.Coder) {
 		codec.Optional(c, &it.agent)
 		c.Bool(&it.several)
 		if it.agent == nil && !it.several {
+			c.Fail("an item has a needless mark")
+		}
+	}
+	late := it.earliest != 0
+	if c.Mark(earliestMark, &late); late {
+		if codec.Uint(c, &it.earliest); it.earliest == 0 {
 			c.Fail("an item has a needless mark")
 		}
 	}
