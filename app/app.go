@@ -94,6 +94,7 @@ type program struct {
 	steady           map[string]steadyQuery
 	onGas            map[string]bool // the calls that are a GasCall
 	scheduled        map[string]binder
+	uncapped         map[string]bool // those of them that a session may schedule without counting
 	lapse            binder          // the scheduled call that ends an errand
 	setUnlimitedKeys binder          // SetKeysCall under earlier rules
 	runs             map[string]bool // the packages that declare its calls, its queries or its genesis
@@ -138,6 +139,7 @@ func New(name string, version uint32) *Application {
 		steady:      map[string]steadyQuery{},
 		onGas:       map[string]bool{},
 		scheduled:   map[string]binder{},
+		uncapped:    map[string]bool{},
 		runs:        map[string]bool{},
 		absent:      map[string]wire.Rules{},
 	}

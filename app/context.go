@@ -179,7 +179,7 @@ type Context struct {
 	claimed, claimedEarlier uint64
 
 	payee   authority.Payee // inside PayTo
-	counted bool            // a session has spent since that began, and placed no errand since
+	counted bool            // a session has spent since that began, and neither placed an errand nor scheduled a call since
 
 	discovered *[]TrialMessage // in a trial that takes whatever is sent
 }

@@ -84,10 +84,9 @@ func (c *Context) PlaceErrand(e Errand) error {
 	if err != nil {
 		return c.fail(refusal(err))
 	}
-	if c.session && !c.counted && !quirk.Of(c).UncountedErrands {
+	if c.session && !c.useCount() {
 		return c.fail(ErrNotAuthorized.Withf("a session cannot place an errand that its call does not count against the session's limits"))
 	}
-	c.counted = false
 	return c.place(&terms, data, e.Lapsed)
 }
 

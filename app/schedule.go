@@ -27,15 +27,32 @@ func Scheduled[A any](a *Application, name, doc string, run func(*Context, A) er
 	})
 }
 
+// LetSessionsSchedule says that some scheduled calls, and all that they lead to, spend nothing for the account that schedules them.
+// The close of an auction is such a call, and so is a liquidation.
+func (a *Application) LetSessionsSchedule(methods ...string) {
+	for _, method := range methods {
+		if a.scheduled[method] == nil {
+			panic("app: LetSessionsSchedule comes after app.Scheduled has declared " + method)
+		}
+		a.uncapped[method] = true
+	}
+}
+
 // Schedule has the chain make a call that Scheduled has declared, once, when its time has reached at. The name is the caller's own, and
 // replaces any call that waits under it. Like a write, this takes effect only if the running call commits, and holds only that name.
 //
 // Once the chain's time has passed at, the call can be neither replaced nor taken back. Others may run before it, so they should
 // look at Time.
+//
+// The call runs where no session's limits reach. So a session must count what it will pay, as for PlaceErrand, unless
+// LetSessionsSchedule has named it.
 func (c *Context) Schedule(name string, at time.Time, method string, args any) error {
 	data, err := c.scheduledArgs(at, method, args)
 	if err != nil {
 		return c.fail(err)
+	}
+	if c.session && (c.program == nil || !c.program.uncapped[method]) && !c.useCount() {
+		return c.fail(ErrNotAuthorized.Withf("a session cannot schedule %+.20q, since its call does not count that against the session's limits", method))
 	}
 	a := Appointment{By: SchedulerOf(c.signer), Method: method, Args: data}
 	a.At, a.Asked = c.timesFor(at)

@@ -74,6 +74,13 @@ func (c *Context) PayTo(chain ChainID, account Account, spend func() error) erro
 	return spend()
 }
 
+// useCount reports whether a session has counted the spending of an errand or a scheduled call. One count serves one.
+func (c *Context) useCount() bool {
+	counted := c.counted || quirk.Of(c).UncountedErrands
+	c.counted = false
+	return counted
+}
+
 // TakeUncapped is a Take that does not count against a session's cap. It is for counters that hold no value, such as a debt, and for
 // value that stays with its account.
 func (c Counters[K]) TakeUncapped(ctx *Context, key K, amount uint64) error {

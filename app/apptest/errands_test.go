@@ -193,7 +193,8 @@ func TestAnErrandLapsesOnce(t *testing.T) {
 }
 
 func TestASessionPlacesOnlyTheErrandsThatItsCallCounts(t *testing.T) {
-	// Each letter is a step: ( and ) are around a PayTo, c counts 1, and e places an errand.
+	// Each letter is a step: ( and ) are around a PayTo, c counts 1, and e places an errand. s schedules a call that places one, and
+	// o one that is the program's own.
 	var take func(ctx *app.Context, steps string) error
 	take = func(ctx *app.Context, steps string) (err error) {
 		for i := 0; i < len(steps) && err == nil; i++ {
@@ -203,6 +204,8 @@ func TestASessionPlacesOnlyTheErrandsThatItsCallCounts(t *testing.T) {
 				i, err = i+len(inside), ctx.PayTo(1, somebody, func() error { return take(ctx, inside) })
 			case 'c':
 				ctx.CountSpending(1)
+			case 's', 'o':
+				err = ctx.Schedule(steps+"/"+rest, ctx.Time(), steps[i:i+1], steps+"/"+rest)
 			case 'e':
 				err = ctx.PlaceErrand(app.Errand{Party: "p", Within: time.Second, Memo: steps + "/" + rest})
 			}
@@ -211,12 +214,21 @@ func TestASessionPlacesOnlyTheErrandsThatItsCallCounts(t *testing.T) {
 	}
 	a, key := app.New("steps", 1), apptest.Account("key")
 	app.Call(a, "take", "", func(ctx *app.Context, steps string) (app.None, error) { return app.None{}, take(ctx, steps) })
+	place := func(ctx *app.Context, memo string) error {
+		return ctx.PlaceErrand(app.Errand{Party: "later", Within: time.Second, Memo: memo})
+	}
+	app.Scheduled(a, "s", "", place)
+	app.Scheduled(a, "o", "", place)
+	a.LetSessionsSchedule("o")
 	for rules := wire.Rules(6); rules <= wire.NewestRules; rules++ {
 		n := apptest.New(t)
 		c := n.Add("steps", a.Under(rules), nil)
 		grant := app.Grant{Key: key, Role: app.SessionKey, Methods: []string{"take"}, Spend: 100, Expires: apptest.Start.Add(time.Hour).Unix()}
 		n.ChangeKeys(somebody, somebody, app.KeyChange{Add: []app.Grant{grant}}, c).MustCommit()
-		for steps, counted := range map[string]bool{"(ce)": true, "(cece)": true, "e": false, "ce": false, "(e)": false, "(c)e": false, "c(e)": false, "(cee)": false} {
+		for steps, counted := range map[string]bool{
+			"(ce)": true, "(cece)": true, "e": false, "ce": false, "(e)": false, "(c)e": false, "c(e)": false, "(cee)": false,
+			"(cs)": true, "o": true, "(coe)": true, "s": false, "cs": false, "(s)": false, "(css)": false, "(cse)": false,
+		} {
 			n.Advance(time.Minute)
 			if o := n.Submit(c.Call(key, "take", steps).For(somebody)); counted || rules == 6 {
 				o.MustCommit()

@@ -40,6 +40,7 @@ func declareLiquidation(a *app.Application) {
 	app.Scheduled(a, "watch", "Places the errand that liquidates an account's loan.", func(ctx *app.Context, account app.Account) error {
 		return offerCollateral(ctx, loanOf(ctx, account))
 	})
+	a.LetSessionsSchedule("watch") // the collateral counted when it came
 	app.Scheduled(a, "watch_again", "Follows such an errand's lapse, unless the loan has changed.", func(ctx *app.Context, l Loan) error {
 		if l != loanOf(ctx, l.Account) { // then it is repaid, or has a newer errand
 			return nil

@@ -6,7 +6,7 @@
 
 **Fix.** A session's call can place an errand only inside `PayTo`, once that has counted some spending. One count serves one errand. So a program that knows nothing of sessions refuses them. The payroll counts its wages.
 
-**Rejected.** Any count in the same call: a fee of 1 would open the whole party. Refusing the errands of calls that a session has scheduled: a loan that a session had taken could then never be liquidated. A scheduled call is the program's own, as it is for the chain's own balances.
+**Rejected.** Any count in the same call: a fee of 1 would open the whole party. Refusing the errands of calls that a session has scheduled: a loan that a session had taken could then never be liquidated. [A later fix](scheduled-errand-passes-a-sessions-limits.md) refuses the scheduling instead.
 
 **Cost.** Version 7 (`UncountedErrands`). Sessions can no longer make calls that place errands without counting them.
 
