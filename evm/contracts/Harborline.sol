@@ -41,7 +41,7 @@ interface IHarborline {
     function amount(string calldata name) external view returns (uint64);
 
     /// Adds an open amount, times a unit, to a slot of the caller's storage, modulo 2^256. That happens after the leg's calls and
-    /// before those of its "then". It works in any leg.
+    /// before those of its "then". It works in any leg. A contract whose code does not name it must use DELEGATECALL.
     function credit(bytes32 slot, string calldata name, uint256 unit) external;
 
     /// Takes the next message from a Go chain, which must be a number from its answer to a query. The args are JSON, as that chain
@@ -54,7 +54,7 @@ interface IHarborline {
     function sendCoin(bytes32 account, string calldata name) external payable;
 
     /// Asks for a bundle, which commits once or lapses. The caller is its party. Its calls on this chain come from the caller's own
-    /// address, so a contract that makes calls for others must not let them call this. The party pays each leg's gas.
+    /// address, so a contract whose code does not name this function must use DELEGATECALL. The party pays each leg's gas.
     function placeErrand(Errand calldata errand) external returns (bytes32 id);
 
     /// Returns the account, on every chain, of an address that places errands on a chain.

@@ -34,8 +34,10 @@ const (
 	abiOfErrand = "((uint32,(string,string)[],bool," + abiOfCalls + ",bool," + abiOfCalls + ")[],(string,uint32,uint64,uint64)[],uint32,uint32)"
 )
 
+var selectorOfPlacing = selector("placeErrand(" + abiOfErrand + ")")
+
 var errandFunctions = map[[4]byte]function{
-	selector("placeErrand(" + abiOfErrand + ")"):           {gas: gasPerErrand, run: (*system).placeErrand},
+	selectorOfPlacing:                                      {asCaller: true, gas: gasPerErrand, run: (*system).placeErrand},
 	selector("partyAccount(uint32,address)"):               {view: true, run: (*system).partyAccount},
 	selector("receiveNumber(uint32,string,string,string)"): {leg: true, run: (*system).receiveNumber},
 }
@@ -61,6 +63,29 @@ func (y *system) partyAccount(args *arguments) ([]byte, error) {
 	return account[:], nil
 }
 
+func slotOfErrands(party common.Address) common.Hash {
+	return common.BytesToHash(append([]byte{1}, party[:]...))
+}
+
+// placedUnasked reports whether a party placed its first errand under rules that asked for no consent.
+func (y *system) placedUnasked(party common.Address) bool {
+	count := y.db.GetState(contracts.System, slotOfErrands(party))
+	return count != common.Hash{} && count[0] == 0
+}
+
+// countErrand returns the number of the caller's next. The count's first byte says that its first came with consent.
+func (y *system) countErrand() uint64 {
+	count := y.db.GetState(contracts.System, slotOfErrands(y.caller))
+	if count == (common.Hash{}) && !y.setting.quirks().UnwittingContracts {
+		count[0] = 1
+	}
+	low := count[len(count)-8:]
+	number := binary.BigEndian.Uint64(low) + 1
+	binary.BigEndian.PutUint64(low, number)
+	y.db.SetState(contracts.System, slotOfErrands(y.caller), count)
+	return number
+}
+
 func (y *system) placeErrand(args *arguments) ([]byte, error) {
 	t := &errand.Terms{Home: y.setting.Chain, Party: errand.PartyOf(y.caller), Depth: 1}
 	if y.bundle != nil {
@@ -82,10 +107,7 @@ func (y *system) placeErrand(args *arguments) ([]byte, error) {
 	if err != nil || args.malformed {
 		return nil, err
 	}
-	slot := common.BytesToHash(append([]byte{1}, y.caller[:]...))
-	number := new(uint256.Int).SetBytes(y.db.GetState(contracts.System, slot).Bytes()).Uint64() + 1
-	y.db.SetState(contracts.System, slot, uint256.NewInt(number).Bytes32())
-	t.Memo = strconv.FormatUint(number, 10)
+	t.Memo = strconv.FormatUint(y.countErrand(), 10)
 	data, err := app.WriteErrand(t)
 	if refusal, is := errors.AsType[*app.Error](err); is {
 		return nil, errors.New(refusal.Detail)

@@ -76,6 +76,10 @@ func withAgent(g *machine.Genesis) {
 	g.Alloc[agent] = types.Account{Code: forward(vm.CALL, contracts.System), Balance: ether(10)}
 }
 
+func withDelegatingAgent(g *machine.Genesis) {
+	g.Alloc[agent] = types.Account{Code: forward(vm.DELEGATECALL, contracts.System), Balance: ether(10)}
+}
+
 func (c *chain) placing(by common.Address, e solErrand) record.Call {
 	call := c.system().call("placeErrand", e)
 	call.To = by
@@ -137,7 +141,7 @@ func TestAContractsErrandActsOnEveryKindOfChainOnce(t *testing.T) {
 
 func TestAnErrandActsFromItsPartysAddressOnlyAtHome(t *testing.T) {
 	n := newNetwork(t)
-	a, b := n.evm("a", withAgent), n.evm("b", withAgent)
+	a, b := n.evm("a", withDelegatingAgent), n.evm("b", withDelegatingAgent)
 	a.do(ann, a.placing(agent, solErrand{Within: 5, Legs: []solLeg{b.doing(paying(pauper.address, 9))}}))
 	n.carry()[0].MustFail(machine.ErrFunds)
 
@@ -158,7 +162,7 @@ func TestAnErrandActsFromItsPartysAddressOnlyAtHome(t *testing.T) {
 
 func TestPlacingRevertsWhateverTheChainWouldRefuse(t *testing.T) {
 	n, reverting := newNetwork(t), common.Address{0xbb}
-	a := n.evm("a", withCode(reverting, forward(vm.CALL, contracts.System, vm.PUSH0, vm.PUSH0, vm.REVERT)))
+	a := n.evm("a", withCode(reverting, forward(vm.DELEGATECALL, contracts.System, vm.PUSH0, vm.PUSH0, vm.REVERT)))
 	step := func(method, args string) []solLeg { return []solLeg{{Chain: 7, Steps: []solStep{{method, args}}}} }
 	both := step("m", "{}")
 	both[0].Deposit = true
@@ -186,7 +190,7 @@ func TestPlacingRevertsWhateverTheChainWouldRefuse(t *testing.T) {
 func TestOneTransactionPlacesAsManyErrandsAsItsEventsHold(t *testing.T) {
 	for count, placed := range map[int]int{4: 4, 5: 4} {
 		n, often := newNetwork(t), common.Address{0xbb}
-		a := n.evm("a", withCode(often, slices.Repeat(forward(vm.CALL, contracts.System), count)))
+		a := n.evm("a", withCode(often, slices.Repeat(forward(vm.DELEGATECALL, contracts.System), count)))
 		call := a.placing(often, solErrand{Within: 1, Legs: []solLeg{a.doing(record.Call{Data: make([]byte, 1900)})}})
 		a.do(ann, call)
 		require.Len(t, n.Errands(), placed)

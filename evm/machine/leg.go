@@ -77,6 +77,9 @@ type legRun struct {
 func (l *leg) Run(ctx app.GasContext) (_ []byte, _ uint64, err error) {
 	r := &legRun{leg: l, ctx: ctx, gas: wire.EVMGasPerLeg, spare: l.spareGas}
 	if r.setting, err = l.version.settingOf(ctx); err == nil {
+		if id := ctx.EVM().DrillID; id != 0 && !r.setting.quirks().RealIDsInDrills { // or its permits would be valid on the real network
+			r.setting.ChainID = id
+		}
 		r.from, r.party = r.setting.addressOf(ctx.Signer())
 		err = r.run()
 	}

@@ -56,6 +56,7 @@ type Effect struct {
 	Record record.Record // without Tx
 
 	acts, reverted []act
+	needsFrames    bool
 }
 
 // Recover decodes a signed transaction, and finds its sender. It does not check the chain's id.
@@ -100,7 +101,18 @@ func (c *Config) Message(tx *types.Transaction, from common.Address) *core.Messa
 
 // Run runs a message. An error means that no block could hold it.
 func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
+	const slowness = 32 // so that second runs get no more of the chain's time than precompiles do
+	effect, err := s.runOnce(msg, o)
+	if err != nil || !effect.needsFrames || (o.countSlow != nil && !o.countSlow(effect.MaxUsedGas, slowness)) {
+		return effect, err
+	}
+	o.Tracer = new(tracing.Hooks)
+	return s.runOnce(msg, o)
+}
+
+func (s *Setting) runOnce(msg *core.Message, o Options) (*Effect, error) {
 	e := s.engine(&o)
+	e.db.system.direct = msg.To != nil && *msg.To == contracts.System
 	defer func() { // also if a hold unwinds the run, since go-ethereum ends each frame in a deferred call
 		if o.ordinary() && e.db.reset() {
 			s.Version.idle.Put(e)
@@ -129,7 +141,7 @@ func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 }
 
 func (s *Setting) effect(db *stateDB, msg *core.Message, result *core.ExecutionResult) *Effect {
-	e := &Effect{ExecutionResult: result, acts: db.system.acts, reverted: db.system.reverted, Record: record.Record{
+	e := &Effect{ExecutionResult: result, acts: db.system.acts, reverted: db.system.reverted, needsFrames: db.system.needsFrames, Record: record.Record{
 		From: msg.From, Block: s.Block, Time: s.Time, Failed: result.Failed(), GasUsed: result.UsedGas, Prepaid: db.prepaid.units(),
 		Logs: db.logs, Writes: db.writes(), Adds: db.system.adds(), Answers: db.system.answers,
 	}}
@@ -181,7 +193,11 @@ func (s *Setting) engine(o *Options) (e *engine) {
 			CanTransfer: core.CanTransfer, Transfer: transfer, GetHash: blockHash, BlockNumber: new(big.Int),
 			Difficulty: common.Big0, BaseFee: new(big.Int), BlobBaseFee: common.Big1, Random: &e.random,
 		}
-		e.evm = vm.NewEVM(block, e.db, s.Version.ChainConfig(0), vm.Config{NoBaseFee: o.Free, Tracer: o.Tracer})
+		config := vm.Config{NoBaseFee: o.Free}
+		if o.Tracer != nil {
+			config.Tracer = e.db.system.watchFrames(o.Tracer)
+		}
+		e.evm = vm.NewEVM(block, e.db, s.Version.ChainConfig(0), config)
 		precompiles := vm.ActivePrecompiledContracts(s.Version.Rules())
 		for address, precompile := range precompiles {
 			if address == kzgAddress {

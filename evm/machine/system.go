@@ -35,6 +35,10 @@ type system struct {
 	called bool // by a plain CALL, which alone has a caller and a value
 	caller common.Address
 	value  uint256.Int
+
+	direct      bool    // the message itself is for this contract
+	frames      []frame // from the message's down to the newest, or nil unless the run watches them
+	needsFrames bool    // so the run has no meaning
 }
 
 // act is something that the system contract has been asked to do. It is of one of the types below.
@@ -82,6 +86,7 @@ type counter struct {
 type function struct {
 	gas                uint64
 	view, payable, leg bool // leg says that it works only in a leg's calls
+	asCaller           bool // it needs checkConsent
 	run                func(*system, *arguments) ([]byte, error)
 }
 
@@ -94,7 +99,7 @@ var functions = map[[4]byte]function{
 	selector("receiveMessage(uint32)"):            {leg: true, run: (*system).receiveMessage},
 	selector("setAmount(string,uint64)"):          {leg: true, run: (*system).setAmount},
 	selector("amount(string)"):                    {leg: true, view: true, run: (*system).amount},
-	selector("credit(bytes32,string,uint256)"):    {leg: true, gas: params.SstoreSetGas, run: (*system).credit},
+	selector("credit(bytes32,string,uint256)"):    {leg: true, asCaller: true, gas: params.SstoreSetGas, run: (*system).credit},
 	selector("sendCoin(bytes32,string)"):          {leg: true, payable: true, run: (*system).sendCoin},
 	selectorOfAdd:                                 {run: (*system).add},
 	selector("sum(address,bytes32)"):              {view: true, gas: record.Limbs * params.ColdSloadCostEIP2929, run: (*system).sum},
@@ -135,6 +140,11 @@ func (y *system) Run(input []byte) ([]byte, error) {
 // call may leave acts behind when it fails, since its frame then reverts.
 func (y *system) call(name [4]byte, args *arguments) ([]byte, error) {
 	f := y.function(name)
+	if f.asCaller && !y.setting.quirks().UnwittingContracts {
+		if err := y.checkConsent(name); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case f.run == nil:
 		return nil, errors.New("no such function")

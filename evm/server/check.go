@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -29,12 +30,18 @@ func (c *chain) checkTx(raw []byte) (*types.Transaction, common.Address, error) 
 		return nil, from, fmt.Errorf("%w: have %s want %d", types.ErrInvalidChainId, tx.ChainId(), c.evmID())
 	} else if !tx.Protected() && c.drillID != 0 {
 		return nil, from, errors.New("only replay-protected (EIP-155) transactions are allowed in a drill, since others are valid on the real network")
+	} else if c.drillID != 0 && slices.ContainsFunc(tx.SetCodeAuthorizations(), c.outlastsDrill) {
+		return nil, from, fmt.Errorf("an authorization in a drill must be for chain %d, since others may be valid on the real network", c.drillID)
 	}
 	setting, err := c.settingAfter(c.store.head())
 	if err != nil {
 		return nil, from, err
 	}
 	return tx, from, checkMessage(setting, setting.Message(tx, from))
+}
+
+func (c *chain) outlastsDrill(a types.SetCodeAuthorization) bool {
+	return a.ChainID.CmpUint64(c.drillID) != 0
 }
 
 func checkMessage(s *machine.Setting, m *core.Message) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
@@ -307,5 +308,15 @@ func TestADrillsServerTakesOnlyWhatIsSignedForTheDrill(t *testing.T) {
 		require.NoError(t, err)
 		_, _, err = s.checkTx(raw)
 		require.Equal(t, i == 0, err == nil, err)
+	}
+	for _, id := range []uint64{5, 1, 0} {
+		authorization, err := types.SignSetCode(testKey, types.SetCodeAuthorization{ChainID: *uint256.NewInt(id)})
+		require.NoError(t, err)
+		raw, err := types.MustSignNewTx(testKey, types.NewPragueSigner(big.NewInt(5)), &types.SetCodeTx{
+			ChainID: uint256.NewInt(5), Gas: 100_000, GasFeeCap: uint256.NewInt(1e9), AuthList: []types.SetCodeAuthorization{authorization},
+		}).MarshalBinary()
+		require.NoError(t, err)
+		_, _, err = s.checkTx(raw)
+		require.Equal(t, id == 5, err == nil, err)
 	}
 }

@@ -21,7 +21,7 @@ async function newSafe(wallet) {
   const { logs } = await wallet.write(factory, "createProxyWithNonce", singleton, setup, 0);
   const safe = { abi, address: parseEventLogs({ abi: factory.abi, logs })[0].args.proxy };
   async function execute({ to, data }, ...signers) {
-    const call = [to, 0n, data, 0, 0, 0, 0, zeroAddress, zeroAddress];
+    const call = [to, 0n, data, 1, 0, 0, 0, zeroAddress, zeroAddress];
     const hash = await wallet.read(safe, "getTransactionHash", ...call, await wallet.read(safe, "nonce"));
     const signatures = await Promise.all(signers.map((i) => owners[i].sign({ hash })));
     return wallet.write(safe, "execTransaction", ...call, concat(signatures));

@@ -139,6 +139,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Signatures of a drill counted on the real network](drill-signatures-were-real.md)
 - [A drill writes to the real archive](drill-writes-to-the-real-archive.md)
 - [A drill's guardian vetoed every statement of the real port](drills-guardian-vetoes-the-real-port.md)
+- [A drill's permits and authorizations were valid on the real network](drills-permit-counts-for-real.md)
 - [An Ethereum transaction of a drill was valid on the real network](drills-transaction-counts-for-real.md)
 - [A dropped block's outcomes were signed again, under an amendment that it lacked](dropped-block-is-signed-under-a-later-amendment.md)
 - [A sound archive was reported as damaged](dropped-segments-called-damaged.md)
@@ -241,6 +242,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A forgotten flag made a drill real](forgotten-flag-makes-a-drill-real.md)
 - [A final slot that all sequencers had forgotten could be missed by a read](forgotten-slot-passes-the-barrier.md)
 - [Two formats changed after they had been released](formats-changed-after-their-release.md)
+- [Whoever could make a contract call the system contract owned it](forwarded-call-takes-a-contract.md)
 - [A restore dropped archived payments, since earlier ones had stayed behind](freed-padding-leaves-a-hole-in-the-archive.md)
 - [An indexer that froze within a statement held up its standby](frozen-indexer-holds-up-its-standby.md)
 - [With two far sequencers, a frozen near one slowed the log to 4 slots a second](frozen-sequencer-slows-the-log.md)
@@ -561,6 +563,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A call that a liar had called saved ran after a later one](saved-on-a-liars-word-runs-late.md)
 - ["Saved" was one gateway's word, and checking it accused honest ones](saved-on-one-gateways-word.md)
 - [The resend of a saved bundle was refused for want of a turn at a hot key](saved-resend-is-paced.md)
+- [A session passed its limits by an errand that it scheduled](scheduled-errand-passes-a-sessions-limits.md)
 - [The archive's scrub vouched for files that it had reason to doubt](scrub-leaves-out-known-damage.md)
 - [An archive that has replaced a lost one is never taken up](second-archive-is-not-taken-up.md)
 - [A resend got another ending than its first copy](second-ending.md)

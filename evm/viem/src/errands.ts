@@ -41,6 +41,7 @@ export function partyAddress(home: number, party: Address): Address {
 
 /**
  * Returns the call that places a bundle as an errand, for so many seconds. Whoever makes it is the party, such as a Safe.
+ * A contract that only passes the call on must make it as a DELEGATECALL, which is a Safe's operation 1.
  * The server gives the chains' numbers, so those who sign it should check them.
  */
 export async function errandCall(server: Client, bundle: Bundle, within = 60): Promise<{ to: Address; data: Hex }> {

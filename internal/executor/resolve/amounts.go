@@ -50,6 +50,9 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 		run.Signer, run.Key, run.Session, run.Limited = a.account, a.key, a.role.IsSession(), a.role == authority.LimitedSession
 	}
 	run.EVM = app.EVMSetting{ChainID: c.cfg.EVM.ChainID, DrillID: c.cfg.DrillEVMID, Block: in.block}
+	if it.isLeg() && it.place.Slot < c.cfg.DrillBegan { // it may have said yes with the real id
+		run.EVM.DrillID = 0
+	}
 	if sees != finalState { // a leg that has said yes must not fail for a version or a size that came since
 		run.Earlier, run.CapsKeys = c.cfg.Earlier, c.cfg.KeyCap.binds(c.keys.stateBytes)
 	}

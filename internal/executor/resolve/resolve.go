@@ -43,6 +43,7 @@ type Config struct {
 	StateLimit uint64         // as in wire.Chain
 	EVM        wire.EVMOptions
 	DrillEVMID uint64       // as wire.Network gives it
+	DrillBegan wire.Slot    // the first slot with that id, or 0
 	Suspended  bool         // every call that the slot orders aborts
 	Inherits   bool         // it is closed until its owner has sent the keys that its accounts inherit
 	Owner      app.Account  // who may send such keys, or zero if nobody may

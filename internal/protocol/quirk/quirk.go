@@ -33,7 +33,7 @@ type Set struct {
 	NoBequests         bool // no call gives accounts the keys of an older chain
 	UnheardEventsCount bool // the limits on events bind a genesis and a migration, though nobody hears theirs
 	UndatedErrands     bool // an errand's end does not say when it was placed
-	UncountedErrands   bool // a session may place an errand that counts against none of its limits
+	UncountedErrands   bool // a session may place an errand, or schedule a call, that counts against none of its limits
 	OwnersBequeath     bool // an open chain takes keys on its owner's word, and never in place of those of its genesis data
 	IdleUnitCaps       bool // a session's cap for the asset that is its chain's unit is stored, and binds nothing
 
@@ -84,9 +84,11 @@ type Set struct {
 	PaddedPayees   bool // a deposit is credited to an address that is padded with zeros, or to the issuer
 
 	// Of EVM chains.
-	LowLegNonces     bool // a leg's call is shown with a nonce that its signer's transactions use too
-	CheapPrecompiles bool // their gas counts against the budget like any other
-	NoAssetTokens    bool // the system contract has no functions for assets
+	LowLegNonces       bool // a leg's call is shown with a nonce that its signer's transactions use too
+	CheapPrecompiles   bool // their gas counts against the budget like any other
+	NoAssetTokens      bool // the system contract has no functions for assets
+	UnwittingContracts bool // whoever can make a contract call the system contract can make any call from it, and write its storage
+	RealIDsInDrills    bool // a leg's calls see the real network's id
 }
 
 // table has each version as it differs from the next.
@@ -96,6 +98,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
 	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
 	q.OwnersBequeath, q.IdleUnitCaps = true, true
+	q.UnwittingContracts, q.RealIDsInDrills = true, true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true

@@ -37,3 +37,11 @@ func (n *Network) DrillEVMID(chain ChainID, slot Slot) uint64 {
 	}
 	return 0
 }
+
+// DrillBegan is the first of a drill's own slots, or 0 on a real network.
+func (n *Network) DrillBegan() Slot {
+	if last, known := n.lastRealSlot(); known {
+		return last.Slot + 1
+	}
+	return 0
+}
