@@ -543,6 +543,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A restore waited for archived files that were lost before its backup](restore-waits-for-files-that-were-lost.md)
 - [A restored log ordered a batch whose shards were gone](restored-log-orders-lost-shards.md)
 - [A plain restore made storage report a damaged segment](restored-segment-called-damaged.md)
+- [A restored sequencer read its archive again every 84 s](restored-sequencer-rereads-its-archive.md)
 - [Retired sequencer keys could pass a dropped block for final](retired-keys-and-outcomes-signed-ahead.md)
 - [A sender's retries overshot a full gateway](retries-overshoot-a-full-gateway.md)
 - [TypeScript said `refused` of a payment that a retrying transport had sent](retrying-transport-says-refused.md)

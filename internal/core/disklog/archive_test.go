@@ -31,6 +31,7 @@ type keeper struct {
 	renumbered int
 	noGuessing bool
 	takesUp    bool
+	copied     bool
 }
 
 func newKeeper(t *testing.T, seed uint64) *keeper {
@@ -42,7 +43,7 @@ func newKeeper(t *testing.T, seed uint64) *keeper {
 func addKeeper(t *testing.T, world *sim.World, seat wire.NodeID) *keeper {
 	k := &keeper{World: world, t: t, archive: sim.NewArchive()}
 	k.node = k.Add(seat, func(cfg node.Config) (core node.Core, err error) {
-		opts := disklog.Options{NoGuessing: k.noGuessing, KeptErasOnly: k.noGuessing, Renumbering: func() error { k.renumbered++; return nil }}
+		opts := disklog.Options{Copied: k.copied, NoGuessing: k.noGuessing, KeptErasOnly: k.noGuessing, Renumbering: func() error { k.renumbered++; return nil }}
 		if k.owner.Log, err = disklog.OpenArchived(cfg, "log", opts); err == nil {
 			archive := func() { k.archiver = disklog.NewArchiver(cfg, k.owner.Log, disklog.WatchRoom(cfg, 0), k) }
 			if k.archiver = nil; k.takesUp {

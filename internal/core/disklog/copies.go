@@ -171,6 +171,7 @@ func (s *segments) hasCopy(segment Segment) bool {
 func (s *segments) namesCopy(files []node.ArchivedFile, segment Segment) bool {
 	own := segmentName{segment, s.identityOf(segment)}
 	size, err := s.fileSize(own)
+	own.digest = 0 // a restore keeps that of the file which it has fetched
 	return err == nil && slices.ContainsFunc(files, func(file node.ArchivedFile) bool {
 		if file.Size != size {
 			return false

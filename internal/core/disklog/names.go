@@ -11,7 +11,7 @@ import (
 )
 
 // A segment's name is NUMBER-SALT[-DIGEST][.eERA].vVERSION.log, so that rot in a file's first bytes costs no more than
-// rot elsewhere. Only a name in an archive can have a digest of the file (move.go). The first era has no tag.
+// rot elsewhere. Only a name in an archive, or of a file fetched from one, can have a digest (move.go). The first era has no tag.
 const (
 	nameSuffix    = ".log"
 	numberDigits  = 10
