@@ -64,7 +64,7 @@ func (c *connection) serve(missed int, greeted func()) error {
 	l := c.link
 	ctx, hangUp := context.WithCancelCause(l.ctx)
 	defer hangUp(nil)
-	greeting := awaitGreeting(l, missed, func() { hangUp(errSilent) })
+	greeting := awaitGreeting(l, missed, c.dispatcher.reachedAny, func() { hangUp(errSilent) })
 	defer greeting.end()
 	socket, err := l.openStream(ctx, greeting.dial)
 	if err != nil {

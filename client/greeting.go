@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,17 +23,25 @@ type greeting struct {
 	ended    atomic.Bool
 }
 
-func awaitGreeting(l *link, missed int, hangUp func()) *greeting {
+// firstDialsLast is how long connecting may take while the client has reached no gateway. Nothing shows yet whether they are all
+// gone or its own line is slow, and no other gateway would serve a request sooner.
+const firstDialsLast = 3 * reconnectAfter
+
+func awaitGreeting(l *link, missed int, reachedAny func() bool, hangUp func()) *greeting {
 	g := &greeting{link: l, patience: greetingPatience.Pause(missed) + l.slack}
 	if l.route.HasProxy() { // which shows nothing of its own progress, and says so if it fails
 		g.patience = greetingPatience.Most + l.slack
 	}
 	g.latest = time.Now().Add(max(g.patience, l.options.Timeout))
-	g.timer = time.AfterFunc(g.patience, func() {
-		if !g.ended.Load() {
+	began := time.Now()
+	g.timer = time.AfterFunc(time.Hour, func() {
+		if left := min(firstDialsLast-time.Since(began), time.Until(g.latest)); left > 0 && !g.ended.Load() && !reachedAny() {
+			g.timer.Reset(min(left, g.patience))
+		} else if !g.ended.Load() {
 			hangUp()
 		}
 	})
+	g.timer.Reset(g.patience)
 	return g
 }
 
@@ -77,4 +86,9 @@ func (c greetedConn) Read(p []byte) (int, error) {
 		c.greeting.noteProgress()
 	}
 	return n, err
+}
+
+// reachedAny reports whether the client has ever made a connection to a gateway.
+func (d *dispatcher) reachedAny() bool {
+	return slices.ContainsFunc(d.fleet().links, func(l *link) bool { return l.dialling.Load() != 0 })
 }

@@ -20,6 +20,7 @@ import (
 // whoever runs it. It needs no genesis file, and is safe for concurrent use.
 type Observer struct {
 	endpoint *endpoint
+	thaws    *thaws
 	service  harborlinev1connect.ObserverServiceClient
 	names    atomic.Pointer[[]string] // of the chains, by id from 1
 }
@@ -48,8 +49,10 @@ func NewObserver(url string, options Options) (*Observer, error) {
 		return nil, err
 	}
 	e := newEndpoint(url, &options)
-	calls := keyedTransport{e.transport, e}
-	return &Observer{endpoint: e, service: harborlinev1connect.NewObserverServiceClient(calls, url, connect.WithReadMaxBytes(frame.MaxReplyBytes))}, nil
+	o := &Observer{endpoint: e, thaws: &thaws{endpoint: e}}
+	e.transport.DialContext = o.thaws.dial
+	o.service = harborlinev1connect.NewObserverServiceClient(keyedTransport{e.transport, e}, url, connect.WithReadMaxBytes(frame.MaxReplyBytes))
+	return o, nil
 }
 
 // Close ends the idle connections.
@@ -61,9 +64,12 @@ func askObserver[Q, R any](ctx context.Context, o *Observer, call func(context.C
 	limited, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	for retries, began := 0, time.Now(); ; retries++ {
+		closed := o.thaws.closed.Load()
 		reply, err := call(limited, req)
 		if err == nil {
 			return reply, nil
+		} else if o.thaws.closed.Load() != closed { // which says nothing of the observer
+			began = time.Now()
 		}
 		e := fromObserver(err)
 		if wait := backoff(retries, e.RetryAfter); e.Retryable && time.Since(began)+wait < options.RetryFor && outlasts(limited, wait) {

@@ -33,7 +33,11 @@ type pathConn struct {
 
 func (p *path) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	p.dials.Add(1)
-	time.Sleep(p.step)
+	select {
+	case <-time.After(p.step):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	conn, err := dialPipe(ctx, network, address)
 	return pathConn{conn, p, p.epoch.Load()}, err
 }
@@ -76,6 +80,17 @@ func TestAHandshakeThatMakesProgressGoesOn(t *testing.T) {
 		p := &path{step: 2500 * time.Millisecond}
 		mustCommit(t, p.connect(t, newFakes(t, commits)[0]), build(t, "chain-1"))
 		require.EqualValues(t, 1, p.dials.Load())
+	})
+	run(t, "though connecting alone takes longer than a silence may", func(t *testing.T) {
+		p := &path{step: 4 * time.Second}
+		mustCommit(t, p.connect(t, newFakes(t, commits)[0]), build(t, "chain-1"))
+		require.EqualValues(t, 1, p.dials.Load())
+	})
+	run(t, "but not for ever", func(t *testing.T) {
+		p, began := &path{step: time.Hour}, time.Now()
+		_, err := p.connect(t, newFakes(t, commits)[0]).Submit(t.Context(), build(t, "chain-1"))
+		requireError(t, err, client.CodeUnavailable, true)
+		require.Less(t, time.Since(began), 15*time.Second)
 	})
 	run(t, "after a stream has broken", func(t *testing.T) {
 		p := &path{step: 800 * time.Millisecond}

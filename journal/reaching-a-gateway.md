@@ -10,7 +10,7 @@ and in 18 to 20 s at 2,500 ms. A fixed 10 s would have passed the first only, an
 
 A second case came out of reading: when a stream broke, its gateway counted as down until the next had opened, and a read's retries ended first. Now requests wait for the first try to replace a stream that had worked.
 
-**Limit.** Until TCP connects nothing shows progress, so the first try fails at a round trip over 3 s.
+**Limit.** Until TCP connects nothing shows progress, so the first try failed at a round trip over 3 s. That was [eased later](bugs/first-connection-on-a-very-slow-line.md).
 
 ## A NAT that has forgotten
 
@@ -26,7 +26,7 @@ One gateway, a round trip of 20 ms, and a process that is frozen for 6 s before 
 
 The rival only shows that the gateway opens streams, and is then closed. Using it would save three round trips, but a stream would have two ways to begin.
 
-**Limit.** Calls to an observer, and an observer's own calls, have no such race. One that is open during a freeze ends by its own deadline: within 20 s over TLS, and 30 or 60 s without.
+**Limit.** Calls to an observer, and an observer's own calls, have no such race. One that is open during a freeze ends by its own deadline: within 20 s over TLS, and 30 or 60 s without. Clients' calls were [mended later](bugs/observer-calls-wait-after-a-freeze.md).
 
 ## Proxies and addresses
 

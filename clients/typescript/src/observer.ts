@@ -13,6 +13,7 @@ import { showReadings } from "./proof/read.js";
 import type { Names } from "./proof/show.js";
 import { spanOutcomes } from "./proof/span.js";
 import { checkReadOptions, slotOf } from "./read.js";
+import { ThawWatch } from "./thaw.js";
 import { checkApiKey, defaultTransport } from "./transport.js";
 import * as wire from "./wire.js";
 
@@ -194,13 +195,19 @@ export class Observer {
     const { retryForMs = 3_000, timeoutMs = 90_000 } = this.options;
     const timeout = AbortSignal.timeout(timeoutMs);
     const either = signal ? AbortSignal.any([signal, timeout]) : timeout;
-    const began = performance.now();
+    let began = performance.now();
     for (let failures = 0; ; failures++) {
+      const attempt = new AbortController();
+      const thaw = new ThawWatch(() => attempt.abort());
       try {
-        return await call(either);
+        return await call(AbortSignal.any([either, attempt.signal])).finally(() => thaw.stop());
       } catch (cause) {
         signal?.throwIfAborted();
         if (timeout.aborted) throw new HarborlineError("timeout", `the observer did not answer within ${timeoutMs} ms`);
+        if (thaw.hasHungUp) {
+          began = performance.now(); // that says nothing of the observer
+          continue;
+        }
         const error = fromObserver(cause);
         const waitMs = backoffMs(failures, error.retryAfterMs);
         if (!error.retryable || performance.now() - began + waitMs >= retryForMs) throw error;
@@ -262,12 +269,15 @@ async function* follow<M>({ signal }: CallOptions, open: (signal: AbortSignal) =
     const hangUp = () => call.abort();
     signal?.addEventListener("abort", hangUp);
     let silence = setTimeout(hangUp, silenceMs);
+    const thaw = new ThawWatch(hangUp);
     let retryAfterMs = 0;
     try {
       for await (const message of open(call.signal)) {
         clearTimeout(silence);
+        thaw.hear();
+        thaw.isWaiting = false;
         yield message;
-        [failures, silence] = [0, setTimeout(hangUp, silenceMs)];
+        [failures, silence, thaw.isWaiting] = [0, setTimeout(hangUp, silenceMs), true];
       }
     } catch (cause) {
       const error = fromObserver(cause);
@@ -275,6 +285,7 @@ async function* follow<M>({ signal }: CallOptions, open: (signal: AbortSignal) =
       retryAfterMs = Math.min(error.retryAfterMs, silenceMs);
     } finally {
       clearTimeout(silence);
+      thaw.stop();
       signal?.removeEventListener("abort", hangUp);
       hangUp();
     }
