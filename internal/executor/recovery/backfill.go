@@ -74,7 +74,16 @@ func (b *backfill) lacksRecent() bool {
 	return len(c.Gaps) > 0 && c.NewestGap().Time.Add(b.cfg.Network.Params.Lifetime()*3/2+10*time.Second) >= c.End.Time
 }
 
-func (b *backfill) peersMayHelp() bool { return b.failures < 2*(committee(b.cfg).Size()-1) }
+// peers counts the chain's other executors. An observer has no seat, so for it that is all of them.
+func (b *backfill) peers() int {
+	size := committee(b.cfg).Size()
+	if int(b.cfg.Self.Index) < size {
+		return size - 1
+	}
+	return size
+}
+
+func (b *backfill) peersMayHelp() bool { return b.failures < 2*b.peers() }
 
 // backfilling reports whether recent history is missing, and a peer may yet supply it.
 func (b *backfill) backfilling() bool { return b.lacksRecent() && b.peersMayHelp() }
@@ -107,7 +116,7 @@ func (b *backfill) fill() {
 		b.fill()
 	case b.upTo.Slot != gaps[len(gaps)-1].Until:
 		b.findGapsEnd()
-	case b.peersMayHelp() || (committee(b.cfg).Size() > 1 && b.cfg.Now().Sub(b.restedAt) >= backfillRest):
+	case b.peersMayHelp() || (b.peers() > 0 && b.cfg.Now().Sub(b.restedAt) >= backfillRest):
 		b.askRecords()
 	case b.cfg.Now().Sub(b.salvagedAt) >= b.salvageRest:
 		b.stepSalvage()

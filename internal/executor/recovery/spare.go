@@ -25,7 +25,7 @@ func (b *backfill) target() history.Mark {
 // stepSparing is the backfill's step while it lacks room.
 func (b *backfill) stepSparing(gaps []history.Gap) {
 	switch {
-	case committee(b.cfg).Size() == 1 || !b.past.store.Reclaimable():
+	case b.peers() == 0 || !b.past.store.Reclaimable():
 	case b.sparing == nil && b.upTo.Slot != gaps[len(gaps)-1].Until:
 		b.findGapsEnd()
 	case b.cfg.Now().Sub(b.restedAt).Abs() >= shortageRest:
