@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/process/api/frame"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -143,6 +145,30 @@ func TestTheSharedScenariosOfSlowGateways(t *testing.T) {
 			(&slowWorld{slowScenario: scenario, t: t}).check()
 		})
 	}
+}
+
+func TestALightClientLeavesAGatewayThatIsSlow(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		gateways := newFakes(t, commits, commits)
+		c := dial(t, gateways, client.Options{})
+		slow := gateways[c.UsualGateway(build(t, "chain-1"))]
+		slow.unasked = make(chan *frame.Reply, 1)
+		slow.set(func(_ *frame.Reply, tag uint64, s *wire.Submission) {
+			ending := &frame.Reply{FinalHeader: present()}
+			addFinal(ending, tag, commitOf(s))
+			time.AfterFunc(millis(200), func() { slow.unasked <- ending })
+		})
+		for range 60 {
+			began := time.Now()
+			mustCommit(t, c, build(t, "chain-1"))
+			if broken = nil; time.Since(began) > millis(100) {
+				broken = fmt.Errorf("its last call took %v, though another gateway answers at once", time.Since(began))
+			}
+			time.Sleep(time.Second / 2)
+		}
+	})
+	knownbug.Shows(t, broken)
 }
 
 func TestAGatewayThatReturnsGetsItsWorkBackInSteps(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/process/api/frame"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 // newOutbox returns a quitter whose gateway works, and looks ids up.
@@ -161,6 +162,48 @@ func TestStoredBytesThatWereLostCostOneAbortAtMostAndStayOut(t *testing.T) {
 			require.False(t, q.places(bodyOf(t, lost)))
 		})
 	}
+}
+
+// Only a number in the old lane keeps the lost bytes out, and nothing tells a client how far that lane has gone.
+func TestStoredBytesThatWereLostCostNoAbort(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newOutbox(t)
+		lost := q.sign("stored", client.Draft{})
+		require.Error(t, q.timeOut(lost, false))
+		q.pay(20)
+		q.restart()
+		require.Error(t, q.timeOut(parsed(t, lost.Bytes()), false))
+		outcome, err := q.client.Submit(t.Context(), q.sign("plain", client.Draft{}))
+		if require.NoError(t, err); !outcome.Committed() {
+			broken = fmt.Errorf("the new run's first call has aborted as %v", outcome.Reason.Cause)
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+// Its position is signed before anything shows which client will send it.
+func TestACallThatIsBuiltForOneClientAndSentByAnotherOvertakesNothing(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newOutbox(t)
+		far := q.fakes(q.saves)
+		far[0].roundTrip = 50 * time.Millisecond
+		other := dial(t, []*fakeGateway{q.gateway}, client.Options{})
+		first, err := client.New(network.Clone(), client.Options{Gateways: []int{0}, URLs: map[int]string{0: far[0].server.url}}.Dialling(dialPipe))
+		require.NoError(t, err)
+		defer first.Close()
+		for _, sender := range []*client.Client{first, other} {
+			s, err := client.Build(first.Network(), client.Draft{Legs: []client.Leg{{Chain: "chain-1", Method: "call", Signer: q.key.Public()}}})
+			require.NoError(t, err)
+			require.NoError(t, s.SignWith(q.key.Public(), func(h client.Hash) (client.Signature, error) { return q.key.Sign(h), nil }))
+			q.sendBuilt(sender, s)
+		}
+		if q.open.Wait(); len(q.saved) != 2 {
+			broken = fmt.Errorf("%d of the two have run", len(q.saved))
+		}
+	})
+	knownbug.Shows(t, broken)
 }
 
 func TestACallThatWasCancelledUnsentIsNotOvertakenWhenItIsSentAgain(t *testing.T) {

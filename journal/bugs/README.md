@@ -221,6 +221,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A filter's refused poll lost its logs](filter-loses-logs.md)
 - [The Go client called `Final` twice](final-is-called-twice.md)
 - [A shared executor's first chain kept all its memory](first-chain-keeps-all-memory.md)
+- [The Go client's first call failed at a round trip of over 3 s](first-connection-on-a-very-slow-line.md)
 - [A storage node on a copy of its first folder was ready while a lying gateway hid its receipt](first-folder-hides-a-receipt.md)
 - [The first KZG call stopped a chain for seconds](first-kzg-call-stops-a-chain.md)
 - [Fixes left some tests weaker than they were](fixes-weakened-their-tests.md)
@@ -397,8 +398,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A call behind a timed-out bundle aborts if it reads the time](no-time-at-the-deadline.md)
 - [The way back after a switch of the rules failed beside archives](no-way-back-beside-archives.md)
 - [Storage nodes, gateways and running executors went on past a restored log](nodes-ahead-of-a-restored-log.md)
+- [After a freeze, calls to an observer waited for up to their timeout](observer-calls-wait-after-a-freeze.md)
 - [TypeScript's `Observer` hung on a malformed API key, and printed it](observer-client-hangs-on-a-bad-key.md)
 - [An observer exited on a full disk](observer-exits-on-a-full-disk.md)
+- [An observer of a chain with one executor lacked old history](observer-of-one-executor-lacks-history.md)
 - [An observer stalled after its slow clock was put right](observer-stalls-after-its-clock-is-set.md)
 - [An observer refused the present for want of a root that said nothing new](observer-waits-for-a-reports-root.md)
 - [A new observer waited for lost slots](observer-waits-for-lost-slots.md)
