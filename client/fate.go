@@ -11,7 +11,7 @@ func (s *Submission) markTurnedAway(e *Error) {
 	e.Refused = !e.Declined
 }
 
-const mayRunLate = "its signature has no position, so it can still run after its signer's later calls"
+const mayRunLate = "its signature has no position, so it may still run after some of its signer's later calls"
 
 // unorderedError wraps a context's error.
 type unorderedError struct{ error }
@@ -28,7 +28,7 @@ func markUnordered(err error) error {
 	return unorderedError{err}
 }
 
-// IsUnordered reports whether a call has ended without an outcome, and can still run after its signer's later calls. That is so
+// IsUnordered reports whether a call has ended without an outcome, and may still run after some of its signer's later calls. That is so
 // only for a signature without a position. To keep the order, send the submission again until it has an outcome.
 func IsUnordered(err error) bool {
 	e, ours := errors.AsType[*Error](err)

@@ -69,7 +69,7 @@ func TestForOthersFreesBytesThatCannotFollowACallThatWasGivenUp(t *testing.T) {
 	})
 }
 
-// Nothing keeps such bytes out, so the program hears of it before any call passes them.
+// Not every call keeps such bytes out, so the program hears of it before any call passes them.
 func TestACallWithoutAPositionSaysSoIfItIsGivenUp(t *testing.T) {
 	bare := func(q *quitter) *client.Submission {
 		return parsed(q.T, q.sign("salted and stored", client.Draft{}).Bytes())
@@ -102,12 +102,50 @@ func TestACallWithoutAPositionSaysSoIfItIsGivenUp(t *testing.T) {
 }
 
 func TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterALaterOne(t *testing.T) {
+	for name, lie := range lies {
+		for _, way := range signings {
+			run(t, name+", then "+way, func(t *testing.T) {
+				q := newQuitter(t)
+				q.gateway.set(hoarding(q.hoard, lie))
+				require.Error(t, q.try(parsed(t, q.sign("plain", client.Draft{Expiry: time.Now().Add(5 * time.Minute)}).ForOthers().Bytes())))
+				earlier := <-q.hoard
+				require.Zero(t, earlier.Legs[0].Lane)
+				q.gateway.set(q.saves)
+				mustCommit(t, q.client, q.sign(way, client.Draft{}))
+				time.Sleep(2 * time.Minute)
+				require.False(t, q.places(earlier))
+			})
+		}
+	}
+}
+
+func TestARestartedProgramPaysOnAfterBytesWithoutAPositionAreGivenUpAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		stored := q.sign("salted and stored", client.Draft{}).Bytes()
+		for range 2 {
+			q.client = dial(t, []*fakeGateway{q.gateway}, client.Options{})
+			q.gateway.set(hoarding(q.hoard, swallows))
+			q.giveUp(parsed(t, stored))
+			q.gateway.set(q.saves)
+			for range 20 {
+				q.sendBuilt(q.client, q.sign("plain", client.Draft{}))
+			}
+			q.open.Wait()
+			time.Sleep(time.Second)
+		}
+		require.Len(t, q.saved, 40)
+	})
+}
+
+// No signed byte orders the two, so the second can only be passed or refused.
+func TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterAnotherWithoutOne(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		q := newQuitter(t)
 		earlier := q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
 		q.gateway.set(q.saves)
-		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		mustCommit(t, q.client, parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
 		if q.places(earlier) {
 			broken = errors.New("a gateway that had kept it has run it after its signer's next call")
 		}

@@ -104,6 +104,8 @@ func (s *sender) places(submission *wire.Submission) bool {
 		}
 		if leg.Lane != 0 && !s.marks[chain].Advance(idset.LaneOf(leg.Signer, leg.Lane), leg.Number&^wire.LastingBit, now, until) {
 			late = true
+		} else if leg.Lane == 0 && s.marks[chain].HasLane(idset.LaneOf(leg.Signer, wire.OwnLane(id))) {
+			late = true
 		}
 	}
 	s.log = append(s.log, id)

@@ -292,13 +292,14 @@ func (d *dispatcher) endCall(r *request, err error, now time.Duration) error {
 	case !r.left:
 		d.book.End(c)
 	default:
-		if c.Unprotected() {
-			err = markUnordered(err)
-		}
+		unprotected := c.Unprotected()
 		if c.Owner.claimedBy, c.Owner.sought = r.savedBy, false; !s.superseded.Load() && !c.Owner.recognised {
 			c.Owner.signed = nil
 		}
-		d.book.Abandon(c)
+		if d.book.Abandon(c); unprotected {
+			err = markUnordered(err)
+			d.book.StandIn(c, order.StandInAt(c.ID, c.Expiry, surelyPast(d.network)))
+		}
 	}
 	d.wakeHeads(c, now)
 	return err

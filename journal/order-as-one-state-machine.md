@@ -46,7 +46,7 @@ run late, and those that were waiting end unsent. This is weaker than 0.5.0 for 
 **A second look** found no fix in the client alone. An honest decline and a liar's look alike, and a chain takes such bytes until their id is placed or they expire. So a later call either waits for that, or can be passed.
 Looking the id up helps only if it is in the log already. Having the client bring it there would run a payment that the program has cancelled, and would still lock the signer out behind an honest `no_pass`.
 What would keep the promise whole is a signed fact: a later leg names the ids that it passes, and the chain then aborts those as `overtaken`. That changes a leg's format and the rules, and was not built.
-`TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterALaterOne` is expected to fail until then.
+Version 7 [has a form of it](bugs/call-without-a-position-runs-late.md) that needs no new format.
 
 A wallet's second prompt has no fix either. Two prompts that may be sent in either order have equal numbers, so a gateway that has both can swap them.
 

@@ -74,6 +74,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A sender's later submission passed an early, large or over-quota one in the gateway](call-passes-a-parked-or-large-one.md)
 - [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
 - [Go spent a call's whole timeout at one deaf gateway](call-spends-its-timeout-at-a-deaf-gateway.md)
+- [A given-up call without a position ran after its signer's later calls (partly open)](call-without-a-position-runs-late.md)
 - [Go's unary calls outlasted their timeout](calls-outlast-their-timeout.md)
 - [Calls that the client could not sign ran after later ones](calls-outside-the-order.md)
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)

@@ -5,7 +5,7 @@ import type { Outcome } from "./answers.js";
 import { type Copy, positionOf } from "./copy.js";
 import { HarborlineError } from "./errors.js";
 import { Call, type Part } from "./order/call.js";
-import { isSame, lasting, type Position, raised, rankOf } from "./order/position.js";
+import { isSame, lasting, type Position, raised, rankOf, standInAt } from "./order/position.js";
 import { busySenders, offers, type Sender, surelyPast } from "./sender.js";
 import type { Placing, Signing } from "./signing.js";
 import type { Queue, Turn } from "./turn.js";
@@ -31,7 +31,7 @@ export class Sending {
   #handedOver = 0;
   /** That was so at its end. */
   #hasLeft = false;
-  /** It has ended without an outcome, and no position keeps it from running after later calls. */
+  /** It has ended without an outcome, and can run after some later calls. */
   #isUnprotected = false;
   /** Checks the last claim once the call has ended, and has no attempt to do that. */
   #lateCheck: Check | undefined;
@@ -267,6 +267,8 @@ export class Sending {
       if (this.#placing.isSole) owner.copy = undefined;
       owner.check = this.#lateCheck ?? this.#lookup();
       sender.book.abandon(call);
+      if (this.#isUnprotected)
+        sender.book.standIn(call, standInAt(call.id, call.life.expiry, surelyPast(sender.network)), {});
       if (!owner.check) sender.book.prove(call, false); // it was heard of, but never given a place
     }
     owner.turn = undefined;

@@ -14,6 +14,7 @@ import { OutOfTurn } from "../src/errors.js";
 import { Stage } from "../src/gen/harborline/v1/gateway_pb.js";
 import { Client, HarborlineError, Key, Network, Submission } from "../src/index.js";
 import { signedBy } from "../src/legs.js";
+import { standInAt } from "../src/order/position.js";
 import { Sender } from "../src/sender.js";
 import { Sending } from "../src/sending.js";
 import { type Member, Turn } from "../src/turn.js";
@@ -59,7 +60,8 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     if (saved.has(id) || overtaken.has(id)) return saved.has(id);
     legs.forEach(({ signer, lane = 0n, number = 0 }, i) => {
       const key = `${header.legs[i]?.chain} ${signer} ${lane}`;
-      if ((marks.get(key) ?? 0) > number % 2 ** 31) overtaken.add(id);
+      const ownLane = `${header.legs[i]?.chain} ${signer} ${standInAt(id, 0, 0).lane}`;
+      if ((marks.get(key) ?? 0) > number % 2 ** 31 || (!lane && marks.has(ownLane))) overtaken.add(id);
       else marks.set(key, number % 2 ** 31);
     });
     if (!overtaken.has(id)) saved.add(id);
@@ -1008,6 +1010,15 @@ for (const [name, foreign] of Object.entries<(unsigned: Submission, key: Key) =>
     );
     await within(sendBuilt(next).end, 1_000);
     assert.deepEqual([errors.get(next.id)?.code, errors.get(next.id)?.unordered], ["sender_overload", false]);
+  });
+}
+
+for (const way of Object.keys(signings)) {
+  test(`a call without a position that is given up does not run after a later ${way} one`, async (t) => {
+    const { key, sign, send, place } = hoarded(t);
+    const bare = sign("");
+    const earlier = await send(bare.addSignature(key.account, key.sign(bare.id)));
+    assert.deepEqual([place(await send(sign(way))), place(earlier)], [true, false]);
   });
 }
 

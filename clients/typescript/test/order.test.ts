@@ -132,6 +132,10 @@ class Scene {
       aside: () => book.setAside(call()),
       rejoin: () => book.rejoin(call()),
       abandon: () => book.abandon(call()),
+      "stand in": () => {
+        book.abandon(call());
+        book.standIn(call(), partOf(`fixed ${step.at}`).at, "");
+      },
       end: () => book.end(call()),
       prove: () => book.prove(call(), true),
       disprove: () => book.prove(call(), false),

@@ -16,7 +16,10 @@ var overtaken = wire.Reason{Cause: wire.Overtaken, Detail: "a call that its sign
 
 // advanceLane follows an entry's place, whatever becomes of its call. It returns the reason why the call may not run, or zero.
 func (c *Chain) advanceLane(e *Entry, lane idset.Lane) wire.Reason {
-	if e.Leg.Lane == 0 {
+	if e.Leg.Lane == 0 { // it leaves no mark, and its lane is wire.OwnLane
+		if !c.quirks().NoOwnLanes && c.ids.HasLane(lane) {
+			return overtaken
+		}
 		return wire.Reason{}
 	}
 	until, cramped := e.Header.Expiry, false

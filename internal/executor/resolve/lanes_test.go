@@ -92,6 +92,25 @@ func TestOnlyALowerNumberOfTheSameSignerAndLaneIsOvertaken(t *testing.T) {
 	}
 }
 
+func TestOnlyItsSignerKeepsOutACallWithoutAPositionAndOnlyInItsOwnLane(t *testing.T) {
+	sinceSixth(t, func(t *testing.T, rules wire.Rules) {
+		s := newStory(t)
+		s.under(rules)
+		keptOut, sibling, strangers := s.tx(1, add(0, 1)), s.tx(1), s.tx(2)
+		held := s.pending
+		s.pending = nil
+		s.tx(1).numbered(0).lane = wire.OwnLane(keptOut.id)
+		s.tx(1).numbered(7).lane = wire.OwnLane(strangers.id)
+		s.run(1)
+		require.NoError(t, s.chains[1].restore(s.slot))
+		s.pending = held
+		s.run(1)
+		s.expect(keptOut, map[bool]wire.Cause{true: wire.Overtaken, false: wire.Committed}[rules.Since7()], 2)
+		s.expect(sibling, wire.Committed, 2)
+		s.expect(strangers, wire.Committed, 2)
+	})
+}
+
 func TestACopyWithAHigherNumberOvertakesNothing(t *testing.T) {
 	s := newStory(t)
 	again := *s.tx(1).numbered(1)

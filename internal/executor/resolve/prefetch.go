@@ -21,6 +21,8 @@ func (c *Chain) prefetch(final Store, entries []Entry, lanes []idset.Lane) {
 	for i := range entries {
 		if leg := &entries[i].Leg; leg.Lane != 0 {
 			lanes[i] = idset.LaneOf(leg.Signer, leg.Lane)
+		} else if !c.quirks().NoOwnLanes {
+			lanes[i] = idset.LaneOf(leg.Signer, wire.OwnLane(entries[i].ID))
 		}
 	}
 	if !several {

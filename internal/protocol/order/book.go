@@ -34,9 +34,7 @@ func (b *Book[C, Q]) Sendings(id wire.ID) iter.Seq[*Call[C, Q]] {
 
 // Join puts a call at the end of its queues.
 func (b *Book[C, Q]) Join(c *Call[C, Q]) {
-	if b.lines == nil {
-		b.lines, b.byID = map[LineKey]*Line[C, Q]{}, map[wire.ID]*Call[C, Q]{}
-	}
+	b.prepare()
 	if c.Ordered() {
 		c.twin, b.byID[c.ID] = b.byID[c.ID], c
 	}
@@ -47,6 +45,12 @@ func (b *Book[C, Q]) Join(c *Call[C, Q]) {
 		}
 		b.enter(leg)
 		leg.clear = leg.line.groups[looseAwaited].keptOutBy(leg.At, c.Life)
+	}
+}
+
+func (b *Book[C, Q]) prepare() {
+	if b.lines == nil {
+		b.lines, b.byID = map[LineKey]*Line[C, Q]{}, map[wire.ID]*Call[C, Q]{}
 	}
 }
 
@@ -90,7 +94,10 @@ func (b *Book[C, Q]) Depart(c *Call[C, Q]) {
 		}
 		if leg.At.Lane != 0 {
 			if leg.At.Lane != l.lane {
-				l.turnTo(leg)
+				if leg.passesStandIn() {
+					b.releaseLoose(l)
+				}
+				l.turnTo(leg.At.Lane, leg.next)
 			}
 			l.top = max(l.top, leg.At.Rank())
 		}
@@ -163,7 +170,7 @@ func (b *Book[C, Q]) Abandon(c *Call[C, Q]) {
 		b.move(c, Abandoned)
 	}
 	for i := range c.Legs {
-		// No position keeps it out, and its error says so. But the calls that wait now were made before that error.
+		// Not every later call keeps it out, and its error says so. But the calls that wait now were made before that error.
 		if leg := &c.Legs[i]; leg.open && leg.At.Lane == 0 {
 			for later := leg.line.head; later != nil; later = later.next {
 				later.stranded = later.call.state.Unsent()

@@ -65,9 +65,10 @@ type Call[C, Q any] struct {
 	Legs   []Leg[C, Q]
 	Owner  C
 
-	state  State
-	twin   *Call[C, Q] // the call of the same id that joined before it
-	absent bool        // the log was asked for it while it waited, and has not shown it
+	state    State
+	twin     *Call[C, Q] // the call of the same id that joined before it
+	absent   bool        // the log was asked for it while it waited, and has not shown it
+	standsIn bool        // for one without a position
 }
 
 // State is Waiting before Join.
@@ -127,7 +128,7 @@ func (l *Leg[C, Q]) Outranked() bool {
 	return l.Way == Unordered || (l.line.lane == l.At.Lane && l.line.top > l.At.Rank())
 }
 
-// Unprotected reports whether nothing keeps the call from running after later ones, though it was not marked as unordered.
+// Unprotected reports whether the call can run after some later ones, though it was not marked as unordered.
 func (c *Call[C, Q]) Unprotected() bool {
 	for i := range c.Legs {
 		if leg := &c.Legs[i]; leg.Way != Unordered && leg.At.Lane == 0 {

@@ -20,11 +20,12 @@ type Line[C, Q any] struct {
 	first, head, last *Leg[C, Q] // head is the first of the queue
 
 	// The rest sums up the open legs, so that a decision needs no walk along the list.
-	groups  [groups]tally
-	lane    uint64
-	top     uint32 // the highest rank that has left in that lane
-	claimed int
-	stored  int // those of the claimed that are Stored and abandoned
+	groups     [groups]tally
+	lane       uint64
+	top        uint32 // the highest rank that has left in that lane
+	claimed    int
+	stored     int // those of the claimed that are Stored and abandoned
+	hasStandIn bool
 	// stale says that a tally's bounds may be too high.
 	stale bool
 }
@@ -86,6 +87,7 @@ func (l *Line[C, Q]) hasLane() bool {
 // count adds an open leg to the sums, and uncount takes it out. Its group must not change between the two.
 func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 	l.groups[leg.group()].add(leg.At, leg.call.Expiry)
+	l.hasStandIn = l.hasStandIn || leg.call.standsIn
 	if leg.call.state.claimed() {
 		l.claimed++
 	}
@@ -95,6 +97,7 @@ func (l *Line[C, Q]) count(leg *Leg[C, Q]) {
 }
 
 func (l *Line[C, Q]) uncount(leg *Leg[C, Q]) {
+	l.hasStandIn = l.hasStandIn && !leg.call.standsIn
 	g := leg.group()
 	t := &l.groups[g]
 	if t.count--; t.count == 0 {
@@ -114,14 +117,14 @@ func (c *Call[C, Q]) isInDoubt() bool { return c.Stored && c.state == AbandonedC
 
 func (l *Leg[C, Q]) isInDoubt() bool { return l.call.isInDoubt() && !l.absent }
 
-// turnTo changes the line's lane as a leg leaves. Those behind it keep what the line forgets of the old one.
-func (l *Line[C, Q]) turnTo(leaving *Leg[C, Q]) {
-	for later := leaving.next; later != nil && l.top > 0; later = later.next {
+// turnTo changes the line's lane. The legs that wait, from the first on, keep what the line forgets of the old one.
+func (l *Line[C, Q]) turnTo(lane uint64, first *Leg[C, Q]) {
+	for later := first; later != nil && l.top > 0; later = later.next {
 		if later.At.Lane == l.lane {
 			later.floor = max(later.floor, l.top)
 		}
 	}
-	l.lane, l.top = leaving.At.Lane, 0
+	l.lane, l.top = lane, 0
 }
 
 // recount makes the bounds exact.

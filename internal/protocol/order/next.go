@@ -74,7 +74,7 @@ func (l *Leg[C, Q]) step() Step {
 	keepsOut := func(g group) bool {
 		return line.groups[g].count == 0 || (inLane && line.groups[g].keptOutBy(l.At, life))
 	}
-	followsLoose := keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && l.clear))
+	followsLoose := l.passesStandIn() || (keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && l.clear)))
 	followsPursued := keepsOut(pursued) && line.groups[bare].count == 0 && (line.groups[awaited].count == 0 || inLane || l.At.Lane == 0)
 	passed := l.Way != Fixed && l.At.Lane != 0 && (l.Passed || l.At.Rank() < l.floor || (inLane && l.At.Rank() < line.top))
 	signs := (l.Way == Key || l.Way == Device) && (line.top < lastRank || !line.hasLane())

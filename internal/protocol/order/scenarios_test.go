@@ -35,7 +35,7 @@ type step struct {
 	Past wire.Time
 
 	Next  string // the verdict on the call
-	At    string // the position of an offer, whose fresh lanes count from 101
+	At    string // the position of an offer, whose fresh lanes count from 101, or of a stand-in
 	Lines *int   // how many are left
 }
 
@@ -149,6 +149,9 @@ func (s *scene) take(e *step) {
 		map[string]func(*call){
 			"claim": b.Claim, "signed": b.Signed, "aside": b.SetAside, "rejoin": b.Rejoin, "abandon": b.Abandon, "end": b.End,
 		}[e.Do](c)
+	case "stand in":
+		b.Abandon(c)
+		b.StandIn(c, s.leg("fixed "+e.At).At)
 	case "prove", "disprove":
 		b.Prove(c, e.Do == "prove")
 	case "commit", "abort", "settle", "overtaken":

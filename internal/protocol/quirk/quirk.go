@@ -58,6 +58,7 @@ type Set struct {
 	NameableRetries     bool // a call can name a scheduled call that is to be made again, and so take it back
 	CouriersSign        bool // history has an errand's commit under its courier
 	MisnamedMisses      bool // a leg that lacks room after a missed report blames a later call of its sender
+	NoOwnLanes          bool // nothing keeps out a leg without a position
 
 	// Of the bundled applications.
 	UncappedCards    bool // a session may sell or offer any number of cards
@@ -99,6 +100,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
 	q.OwnersBequeath, q.IdleUnitCaps = true, true
 	q.UnwittingContracts, q.RealIDsInDrills = true, true
+	q.NoOwnLanes = true
 	t[6] = q
 
 	q.NoAssetUnits, q.NoAssetTokens, q.UnlimitedSessions = true, true, true

@@ -20,6 +20,10 @@ func InLane(id ID, lane uint64, number uint32) sig.Hash {
 	return sig.DigestBytes(laneTag, binary.AppendUvarint(binary.AppendUvarint(data, lane), uint64(number)))
 }
 
+// OwnLane is where a leg without a position stands since version 7 of the rules: below every number of a lane that its id gives. So its
+// signer can still keep it out, and nobody else can. No client draws a lane in this range.
+func OwnLane(id ID) uint64 { return 1<<55 | binary.BigEndian.Uint64(id[:])>>9 }
+
 // DigestToSign is what the signer of one of the header's legs signs. The id is the header's.
 func (h *Header) DigestToSign(id ID, l *Leg) sig.Hash {
 	if sig.KindOf(&l.Signer) == sig.Ethereum {

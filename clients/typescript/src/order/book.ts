@@ -1,6 +1,6 @@
-import { type Call, type Leg, type LineKey, nameOf, type State } from "./call.js";
+import { Call, type Leg, type LineKey, nameOf, type Part, type State } from "./call.js";
 import { Line } from "./line.js";
-import { isSame, lastRank, type Life, type Position, raised, rankOf } from "./position.js";
+import { isSame, lastRank, type Life, noPosition, type Position, raised, rankOf } from "./position.js";
 import { isDue, lowest, type Need, noNeed, positionsOf, type Step, stepOf, steps } from "./rule.js";
 
 export type Verdict<C, Q> =
@@ -105,11 +105,15 @@ export class Book<C, Q> {
     }
     for (const leg of call.legs) {
       if (call.twin && !call.twin.isOrdered) leg.way = "unordered"; // its id is settled
-      leg.line = this.#lines.get(leg.name);
-      if (!leg.line) this.#lines.set(leg.name, (leg.line = new Line()));
-      leg.line.place(leg);
-      leg.isClear = leg.line.looseAwaited.areKeptOutBy(leg.at, call.life);
+      leg.isClear = this.#enter(leg).looseAwaited.areKeptOutBy(leg.at, call.life);
     }
+  }
+
+  #enter(leg: Leg<C, Q>): Line<C, Q> {
+    leg.line = this.#lines.get(leg.name);
+    if (!leg.line) this.#lines.set(leg.name, (leg.line = new Line()));
+    leg.line.place(leg);
+    return leg.line;
   }
 
   /** Gives a waiting call the positions at which it is being signed again. Then comes signed. */
@@ -137,7 +141,10 @@ export class Book<C, Q> {
       if (!line || leg.way === "unordered" || leg.isSpent || leg.original(call.twin)?.isOpen === false) continue;
       if (!at.lane && call.isAwaited) continue;
       if (at.lane) {
-        if (at.lane !== line.lane) line.turnTo(leg);
+        if (at.lane !== line.lane) {
+          if (leg.passesStandIn) this.#releaseLoose(line);
+          line.turnTo(at.lane, leg.next);
+        }
         line.top = Math.max(line.top, rankOf(at));
       }
       leg.isOpen = true;
@@ -204,12 +211,34 @@ export class Book<C, Q> {
     this.#move(call, call.state === "claimed" || call.isStored ? "abandonedClaimed" : "abandoned");
     for (const leg of call.legs) {
       if (!leg.isOpen || leg.at.lane) continue;
-      // No position keeps it out, and its error says so. But the calls that wait now were made before that error.
+      // Not every later call keeps it out, and its error says so. But the calls that wait now were made before that error.
       for (let later = leg.line?.head; later; later = later.next) later.isStranded = later.call.isUnsent;
       this.#release(leg);
     }
     this.#endIfHarmless(call);
     for (const twin of repeated) this.end(twin);
+  }
+
+  /**
+   * Follows abandon, for a call that is unprotected. A chain aborts it once its signer has used the lane of standInAt. So a loose call
+   * there stands in for it, in each line that has no lane yet, since one position cannot follow two.
+   */
+  standIn({ id, life, legs }: Call<C, Q>, at: Position, owner: C): void {
+    const parts = legs.map(({ signer, chain, name, way, at: { lane } }): Part => {
+      const isBound = way !== "unordered" && !lane && !this.#lines.get(name)?.hasLane;
+      return isBound ? { signer, chain, way: "fixed", at } : { signer, chain, way: "unordered", at: noPosition };
+    });
+    const call = new Call<C, Q>(id, life, parts, owner);
+    if (!call.isOrdered) return;
+    [call.state, call.isStored, call.standsIn, call.twin] = ["abandoned", true, true, this.#byId.get(id)];
+    this.#byId.set(id, call);
+    this.#gone.add(call);
+    for (const leg of call.legs.filter(({ way }) => way === "fixed")) {
+      const line = this.#enter(leg);
+      line.turnTo(at.lane, line.head);
+      [line.top, leg.isOpen] = [rankOf(at), true];
+      line.count(leg);
+    }
   }
 
   /** Takes out a call that never left the client, or whose id is settled. */

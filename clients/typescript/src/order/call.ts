@@ -47,6 +47,8 @@ export class Call<C, Q> {
   isStored = false;
   /** The log was asked for it while it waited, and has not shown it. */
   isAbsent = false;
+  /** For one without a position. */
+  standsIn = false;
 
   constructor(
     readonly id: string,
@@ -84,7 +86,7 @@ export class Call<C, Q> {
     return this.legs.some(({ way }) => way !== "unordered");
   }
 
-  /** Nothing keeps it from running after later calls, though it was not marked as unordered. */
+  /** It can run after some later calls, though it was not marked as unordered. */
   get isUnprotected(): boolean {
     return this.legs.some(({ way, at }) => way !== "unordered" && !at.lane);
   }
@@ -130,6 +132,13 @@ export class Leg<C, Q> implements Part {
 
   get isInDoubt(): boolean {
     return this.call.isInDoubt && !this.isAbsent;
+  }
+
+  /** It cannot be given a position, and has no other loose call to follow. To refuse it would lock its signer out. */
+  get passesStandIn(): boolean {
+    const { line, way, at } = this;
+    const isOnlyLoose = line?.hasStandIn && line.loose.count + line.looseAwaited.count === 1;
+    return Boolean(isOnlyLoose) && (way === "fixed" || (way === "prompt" && !at.lane));
   }
 
   /** The leg just before a queued one in its queue. */

@@ -30,6 +30,7 @@ export class Line<C, Q> {
   claimed = 0;
   /** Those of them that are stored and abandoned. */
   stored = 0;
+  hasStandIn = false;
   /** A tally's bounds may be too high. */
   isStale = false;
 
@@ -63,6 +64,7 @@ export class Line<C, Q> {
   /** Adds an open leg to the sums. Its call's state must not change until uncount. */
   count(leg: Leg<C, Q>): void {
     this.tallyOf(leg).add(leg.at, leg.call.life.expiry);
+    this.hasStandIn ||= leg.call.standsIn;
     if (leg.call.isClaimed) this.claimed++;
     if (leg.isInDoubt) this.stored++;
   }
@@ -71,16 +73,17 @@ export class Line<C, Q> {
     const tally = this.tallyOf(leg);
     if (--tally.count === 0) tally.clear();
     else if (rankOf(leg.at) === tally.top || leg.call.life.expiry === tally.expiry) this.isStale = true;
+    this.hasStandIn &&= !leg.call.standsIn;
     if (leg.call.isClaimed) this.claimed--;
     if (leg.isInDoubt) this.stored--;
   }
 
-  /** Changes its lane as a leg leaves. Those behind that keep what the line forgets of the old one. */
-  turnTo(leaving: Leg<C, Q>): void {
-    for (let later = leaving.next; later && this.top > 0; later = later.next) {
+  /** Changes its lane. The legs that wait, from the first on, keep what the line forgets of the old one. */
+  turnTo(lane: bigint, first: Leg<C, Q> | undefined): void {
+    for (let later = first; later && this.top > 0; later = later.next) {
       if (later.at.lane === this.lane) later.floor = Math.max(later.floor, this.top);
     }
-    [this.lane, this.top] = [leaving.at.lane, 0];
+    [this.lane, this.top] = [lane, 0];
   }
 
   /** Makes the bounds exact. */

@@ -27,7 +27,7 @@ export function stepOf<C, Q>(leg: Leg<C, Q>, line: Line<C, Q>): Step {
   const { pursued, awaited, loose, looseAwaited, bare } = line;
   const inLane = at.lane === line.lane;
   const keepsOut = (tally: Tally) => tally.count === 0 || (inLane && tally.areKeptOutBy(at, call.life));
-  const followsLoose = keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && leg.isClear));
+  const followsLoose = leg.passesStandIn || (keepsOut(loose) && (keepsOut(looseAwaited) || (inLane && leg.isClear)));
   const followsPursued = keepsOut(pursued) && bare.count === 0 && (awaited.count === 0 || inLane || !at.lane);
   const isPassed =
     way !== "fixed" && at.lane !== 0n && (leg.passed || rankOf(at) < leg.floor || (inLane && rankOf(at) < line.top));

@@ -6,11 +6,22 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { noteLogTime } from "../../src/clock.js";
 import { changeKeys, Client, type Draft, Key, type Place, Submission, verifyKeyProof } from "../../src/index.js";
 import { defaultTransport } from "../../src/transport.js";
-import { asSent, balances, type LocalNetwork, payTwice, rejectsWith, rooted } from "../support.js";
+import { asSent, balances, giveUp, type LocalNetwork, payTwice, rejectsWith, rooted } from "../support.js";
 
 export function testCalls({ client, genesis, alice, bob, operator }: LocalNetwork): void {
   const amounts = async (of: Key, options = {}) =>
     (await client.read(balances(of), options)).readings.map(({ result }) => (result as { balance: number }).balance);
+
+  test("a chain aborts a call without a position that was given up, once its signer's next has run", async () => {
+    const key = Key.generate();
+    const build = () => client.build({ legs: [{ chain: "points", method: "send", signer: key.account }] });
+    const bare = (call: Submission) => call.addSignature(key.account, key.sign(call.id));
+    const [first, kept] = [bare(build()), bare(build())];
+    await giveUp(client, first);
+    assert.ok((await client.submit(build().sign(key))).committed);
+    assert.equal((await client.submit(first)).reason.cause, "overtaken");
+    assert.ok((await client.submit(kept)).committed);
+  });
 
   test("a bundle commits once, and can be read, looked up and fetched", async () => {
     const shop = Key.generate();

@@ -70,6 +70,19 @@ func (s *Set) Advance(lane Lane, number uint32, now, expiry wire.Time) bool {
 	return true
 }
 
+// HasLane reports whether a lane has any mark.
+func (s *Set) HasLane(lane Lane) bool {
+	hash := maphash.Bytes(s.seed, lane[:])
+	for set := s; set != nil; set = set.parent {
+		for _, mark := range set.marksLike(hash, s.oldest) {
+			if mark.lane() == lane {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // addMark appends a mark, and indexes it unless a later second has one of its lane and sort.
 func (s *Set) addMark(b *bucket, m mark, hash uint64) {
 	s.expect(b, Marks)
