@@ -126,6 +126,14 @@ packed() { [ "$(metric storage-0 packs_slot)" -ge "$1" ]; }
 # pack_all: goes on paying until the log has ordered a pack of all that it has now.
 pack_all() { within 240 pays_until_packed "$(slot)" || die "the slots were not packed"; }
 pays_until_packed() { packed "$1" || { pay 100 2 filler; false; }; }
+# archive_all SEQUENCER...: goes on paying until their archives have all that is ordered now: with PRODUCTION=1 in pieces, and otherwise in closed
+# segments. expire_pieces then deletes the pieces, so that a restore needs those segments.
+archive_all() {
+	[ -z "${PRODUCTION:-}" ] || { pack_all; return; }
+	local n open=(); for n in "$@"; do open+=("$(data "$n")"/slots/*.log); done
+	within 240 all_gone "${open[@]}" || die "the slots were not archived"
+}
+expire_pieces() { [ -n "${PRODUCTION:-}" ] || find archive* -name slots-pieces -prune -exec rm -r {} +; }
 # release_shards: goes on paying until storage has deleted every segment of shards that it has now.
 release_shards() { within 240 all_gone net/nodes/storage-*/data/shards/*.log || die "the shards were not released"; }
 all_gone() { local file; pay 100 2 filler; for file in "$@"; do [ ! -e "$file" ] || return 1; done; }

@@ -1,9 +1,9 @@
 # All sequencers' machines are gone for good, with their keys, and there is no backup. One sequencer's archive is left.
 # Right: new sequencers go on from there, with every payment in its slots. CONTROL=1 only restarts the sequencers.
-LIFETIME=60 PRODUCTION=1
+LIFETIME=60 PRODUCTION=${PRODUCTION-1}
 make_net 4 4; give_archive archive sequencer-2; boot; pay 50 4 record
-pack_all
-stop KILL $SEQUENCERS
+archive_all sequencer-2
+stop KILL $SEQUENCERS; expire_pieces
 if [ -n "$CONTROL" ]; then start $SEQUENCERS; else
 	rm -r net/nodes/sequencer-*
 	seats=(); for i in 0 1 2 3; do seats+=(--replace "sequencer:$i=$(successor new-$i $((12500 + 2 * i)))"); done
