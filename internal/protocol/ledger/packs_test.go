@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,8 +29,16 @@ func certified(t *testing.T, n *wire.Network, first, last, until wire.Slot) *wir
 	return cert
 }
 
-func logOfFourSlots(t *testing.T) *pooltest.Log {
-	l := pooltest.New(t, func(g *wire.Genesis) { g.Version = 6 })
+// underEach runs a test under each version of the rules that has packs. The first run has the test's own name, which its sum goes by.
+func underEach(t *testing.T, test func(*testing.T, wire.Rules)) {
+	test(t, 6)
+	for rules := wire.Rules(7); rules <= wire.NewestRules; rules++ {
+		t.Run(fmt.Sprint(int(rules)), func(t *testing.T) { test(t, rules) })
+	}
+}
+
+func logOfFourSlots(t *testing.T, rules wire.Rules) *pooltest.Log {
+	l := pooltest.New(t, func(g *wire.Genesis) { g.Version = uint8(rules) })
 	for range 4 {
 		l.Next()
 	}
@@ -37,7 +46,11 @@ func logOfFourSlots(t *testing.T) *pooltest.Log {
 }
 
 func TestOrderedPacksAdjoinAndNameTheSlotOfTheLast(t *testing.T) {
-	l := logOfFourSlots(t)
+	underEach(t, orderedPacksAdjoinAndNameTheSlotOfTheLast)
+}
+
+func orderedPacksAdjoinAndNameTheSlotOfTheLast(t *testing.T, rules wire.Rules) {
+	l := logOfFourSlots(t, rules)
 	require.NoError(t, l.Pool.AddPack(storage0, certified(t, l.Network, 3, 4, 9)))
 	require.False(t, l.Pool.HasWork(l.State, l.NextTime()), "it would leave a hole")
 	for _, last := range []wire.Slot{2, 4} {
@@ -56,10 +69,14 @@ func TestOrderedPacksAdjoinAndNameTheSlotOfTheLast(t *testing.T) {
 	var stored ledger.State
 	require.NoError(t, codec.Decode(codec.Encode(l.State), &stored))
 	require.Equal(t, ledger.Packed{Through: 4, At: 6}, stored.Packed(0))
-	pinned.Sum(t, 6).Write(codec.Encode(l.State))
+	pinned.Sum(t, rules).Write(codec.Encode(l.State))
 }
 
 func TestApplyRefusesEachFalsePack(t *testing.T) {
+	underEach(t, applyRefusesEachFalsePack)
+}
+
+func applyRefusesEachFalsePack(t *testing.T, rules wire.Rules) {
 	with := func(first, last, until wire.Slot) func(*pooltest.Log, *wire.Body) {
 		return func(l *pooltest.Log, b *wire.Body) {
 			b.Packs[0].PackCertificate = *certified(t, l.Network, first, last, until)
@@ -78,7 +95,7 @@ func TestApplyRefusesEachFalsePack(t *testing.T) {
 			b.Packs = append(b.Packs, wire.OrderedPack{PackCertificate: *certified(t, l.Network, 3, 4, 5), Prev: 5})
 		}},
 	} {
-		l := logOfFourSlots(t)
+		l := logOfFourSlots(t, rules)
 		parent := l.State
 		require.NoError(t, l.Pool.AddPack(storage0, certified(t, l.Network, 1, 2, 5)))
 		block := l.Next().Block
@@ -95,7 +112,11 @@ func TestOldRulesOrderNoPack(t *testing.T) {
 }
 
 func TestThePoolKeepsTheCertificateThatExpiresLast(t *testing.T) {
-	l := logOfFourSlots(t)
+	underEach(t, thePoolKeepsTheCertificateThatExpiresLast)
+}
+
+func thePoolKeepsTheCertificateThatExpiresLast(t *testing.T, rules wire.Rules) {
+	l := logOfFourSlots(t, rules)
 	forged := certified(t, l.Network, 1, 2, 99)
 	forged.Receipts[0].Until++
 	require.ErrorIs(t, l.Pool.AddPack(storage0, forged), pool.ErrInvalid)
