@@ -32,7 +32,7 @@ func newRivals(t *testing.T, rules wire.Rules, by time.Duration) *planning {
 		return ctx.Schedule(other, ctx.Time().Add(by), "rest", app.None{})
 	})
 	app.Scheduled(a, "rest", "", func(*app.Context, app.None) error { return nil })
-	w := &planning{world: newWorld(wire.DefaultParams(), func(c *resolve.Config) { c.App = a }), t: t}
+	w := &planning{world: newWorld(wire.DefaultParams(), func(c *resolve.Config) { c.App = a }).endingWith(t), t: t}
 	if w.under(rules); rules != fourthRules || by != 0 {
 		w.digests = pinned.Sum(t, rules)
 	}

@@ -253,7 +253,7 @@ func (s *schedule) play() error {
 			}
 		}
 	}
-	return nil
+	return s.endForks()
 }
 
 func (s *schedule) honest() []*chain {

@@ -118,7 +118,7 @@ func (s *story) useUpReserve() {
 	s.fillState()
 	s.chains[1].dense.SetStateSize(0, 2*app.StateReserveBytes)
 	s.chains[1].sparse.SetStateSize(0, 2*app.StateReserveBytes)
-	s.chains[1].fork = nil
+	require.NoError(s.t, s.chains[1].endFork())
 }
 
 // No rule can find room for every free account in a bounded state, so this is a stated limit.

@@ -29,7 +29,7 @@ func newStory(t *testing.T, edits ...func(*resolve.Config)) *story {
 		for _, edit := range edits {
 			edit(c)
 		}
-	})}
+	}).endingWith(t)}
 }
 
 func limit(l resolve.Limit, value int) func(*resolve.Config) {

@@ -70,7 +70,8 @@ type planning struct {
 func newPlanning(t *testing.T, callsPerKey int) *planning {
 	params, a := wire.DefaultParams(), planner()
 	params.ReportAge, params.Heartbeat, params.Deadline, params.Patience = 8, 4, 24, 3
-	return &planning{world: newWorld(params, func(c *resolve.Config) { c.App, c.Limits[resolve.CallsPerKey] = a, callsPerKey }), t: t}
+	w := newWorld(params, func(c *resolve.Config) { c.App, c.Limits[resolve.CallsPerKey] = a, callsPerKey })
+	return &planning{world: w.endingWith(t), t: t}
 }
 
 const emptyScript = `{"Ops":null}`

@@ -12,6 +12,9 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
 	"harborline.example/harborline/internal/base/sig"
@@ -139,11 +142,13 @@ func (c *chain) configure(edit func(*resolve.Config)) {
 
 func (c *chain) stepFork(in resolve.Input) (_ *resolve.Output, err error) {
 	if c.dense.Frozen() {
-		return nil, nil
+		return nil, c.endFork()
 	}
 	const forkLasts = 13
 	if c.fork == nil || in.Slot%forkLasts == 0 {
-		c.unsealed = nil // only a test that has dropped the fork leaves any
+		if err = c.endFork(); err != nil {
+			return nil, err
+		}
 		if c.fork, err = c.dense.Fork(); err != nil {
 			return nil, err
 		}
@@ -171,6 +176,18 @@ func (c *chain) compareFork(ahead, out *resolve.Output) error {
 		}
 	}
 	return nil
+}
+
+// endFork compares the fork's last slot too, and drops the fork.
+func (c *chain) endFork() error {
+	if len(c.unsealed) > 0 {
+		c.fork.AwaitSeal()
+	}
+	c.fork = nil
+	if err := c.compareFork(nil, nil); err != nil || len(c.unsealed) == 0 {
+		return err
+	}
+	return errors.New("a fork's last slot has no digest")
 }
 
 func (c *chain) step(in resolve.Input) (*wire.Report, error) {
@@ -318,6 +335,20 @@ func (w *world) slice(id wire.ChainID, reports []wire.Report, deliveries []deliv
 		w.unreported[id] = append(w.unreported[id], w.slot)
 	}
 	return in
+}
+
+// endForks must follow a world's last slot.
+func (w *world) endForks() (err error) {
+	for _, c := range w.chains[1:] {
+		err = errors.Join(err, c.endFork())
+	}
+	return err
+}
+
+// endingWith has a test's end call endForks.
+func (w *world) endingWith(t *testing.T) *world {
+	t.Cleanup(func() { require.NoError(t, w.endForks()) })
+	return w
 }
 
 // step makes one slot, and returns the reports that the chains made in it.
