@@ -4,7 +4,7 @@ import { createReadStream, createWriteStream, type WriteStream } from "node:fs";
 import { createInterface } from "node:readline";
 import { finished } from "node:stream/promises";
 
-export const VERSION = 4;
+export const VERSION = 5;
 
 export type App = "payments" | "points" | "exchange" | "cards" | "guest";
 export interface Chain {
@@ -22,6 +22,7 @@ export interface Setup {
   deadline: number;
   reportAge: number;
   patience: number;
+  heartbeat: number;
   /** The checker started the nodes itself. */
   local: boolean;
   /** The faults and settings that were asked for. */

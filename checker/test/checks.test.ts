@@ -414,6 +414,41 @@ test("an early conflict for a revocation needs a change of its account's keys wh
   assert.equal(conflict("played", "payments", revocation, placed("played", 54)), "holds");
 });
 
+/** The status of a record in which the bundle of slot 60 times out at an age, blaming payments, which does not decide. */
+function withdrawn(age: number, ...changes: ((r: Recording) => unknown)[]) {
+  const record = structuredClone(soundRecord());
+  for (const chain of ["payments", "exchange"]) {
+    Object.assign(outcome(record, chain, "stranded"), { slot: 60 + age, culprit: "payments" });
+  }
+  for (const change of changes) change(record);
+  return statusOf(record, "aborts_have_their_cause");
+}
+const openIn = (chain: string, id: string, from: number, until: number) => (r: Recording) =>
+  Object.assign(outcome(r, chain, id), { place: { slot: from, batch: 0 }, slot: until });
+const decidedBy = (id: string, decider: string | null) => (r: Recording) => (sentAs(r, id).decider = decider);
+const waiter = openIn("exchange", "unheld", 61, 130);
+
+test("an early timeout needs a call that may have waited on another of its chains", () => {
+  assert.equal(withdrawn(17, waiter), "holds");
+  assert.equal(withdrawn(17), "VIOLATED", "nothing waited");
+  assert.equal(withdrawn(17, openIn("exchange", "unheld", 61, 76)), "VIOLATED", "it had ended");
+  assert.equal(withdrawn(17, openIn("exchange", "unheld", 77, 90)), "VIOLATED", "it came afterwards");
+  assert.equal(withdrawn(17, openIn("payments", "unheld", 61, 130)), "VIOLATED", "it was on the late chain");
+});
+
+test("an early timeout comes after 16 slots for a silent chain, and otherwise after 50", () => {
+  const reported = openIn("payments", "deposited", 60, 62);
+  const decided = (slot: number) => [openIn("payments", "deposited", 50, slot), decidedBy("deposited", "payments")];
+  assert.equal(withdrawn(16, waiter), "VIOLATED");
+  assert.equal(withdrawn(17, waiter, reported), "VIOLATED");
+  assert.equal(withdrawn(17, waiter, ...decided(67)), "VIOLATED");
+  assert.equal(withdrawn(17, waiter, ...decided(66)), "holds");
+  assert.equal(withdrawn(50, waiter, reported, decidedBy("stranded", null)), "VIOLATED");
+  assert.equal(withdrawn(51, waiter, reported, decidedBy("stranded", null)), "holds");
+  assert.equal(withdrawn(51, waiter, reported), "VIOLATED", "its only other leg decides");
+  assert.equal(withdrawn(51, waiter, decidedBy("stranded", "payments")), "VIOLATED", "it decides itself");
+});
+
 test("no call may overtake its sender's bundle, even on a contended chain", () => {
   const status = (contended: boolean, legs: number) => {
     const record = structuredClone(soundRecord());

@@ -264,6 +264,7 @@ export function soundRecord(): Recording {
     deadline: 200,
     reportAge: 80,
     patience: 20,
+    heartbeat: 10,
   };
   const roots: [number, string][] = [
     [0, "a"],

@@ -5,12 +5,10 @@ import { groupBy, must } from "../util.js";
 import { needsNoWait } from "./conflicts.js";
 import { type Check, committed, comparePlaces } from "./evidence.js";
 import { sentAfter } from "./order.js";
+import { mayBeWithdrawn } from "./timeouts.js";
 
 /** Room for a gateway to prove an abort, and for a user to ask again. */
 const ANSWER_SLOTS = 150;
-
-/** From "Withdrawals" in docs/reference/execution.md: the first age at which the verdict of a leg that does not decide can be overdue. */
-const OVERDUE_SLOTS = 16;
 
 const allSame = (values: unknown[]) => values.every((value) => isDeepStrictEqual(value, values[0]));
 
@@ -135,7 +133,8 @@ export const historyChecks = {
           conflict:
             slot - place.slot >= setup.patience || (cause === "conflict" && needsNoWait(evidence, story, outcome)),
           overtaken: sentAfter(evidence, story).some((later) => comparePlaces(later.place, place) <= 0),
-          timeout: slot - place.slot >= (chains.length > 1 && culprit !== decider ? OVERDUE_SLOTS : setup.deadline),
+          timeout:
+            slot - place.slot >= setup.deadline || (cause === "timeout" && mayBeWithdrawn(evidence, story, outcome)),
         };
         expect(chains.includes(culprit) && fits[cause] === true, id, outcome, { chains, decider });
       }

@@ -99,6 +99,7 @@ async function exercise(
     deadline,
     reportAge,
     patience,
+    heartbeat: session.params.heartbeat_slots,
     local,
     asked: [...(local ? ["guest", ...options.faults] : []), ...(signedAhead ? ["signed-ahead"] : [])],
   });

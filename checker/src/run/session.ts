@@ -20,6 +20,7 @@ export class Session {
     deadline_slots: number;
     report_age_slots: number;
     patience_slots: number;
+    heartbeat_slots: number;
     lifetime_seconds: number;
   };
   readonly chains: Chain[];
