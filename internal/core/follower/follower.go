@@ -86,7 +86,7 @@ type Follower struct {
 	// reportLag is how many slots the last reports for the chain have missed, up to those that a prompt one may.
 	reportLag wire.Slot
 
-	inRow    bool           // the last two deliveries were of consecutive slots
+	row      wire.Slot      // how many of the last deliveries have each been of the next slot
 	voters   wire.MemberSet // who finalized the last slot, and have not been left since
 	repeats  repeats
 	shunned  shunning
@@ -254,7 +254,9 @@ func (f *Follower) accept(from wire.NodeID, p *wire.ProvenSlice) {
 	}
 	f.link(p, now)
 	f.settleHints(&p.Header)
-	f.inRow = p.Header.Slot == f.head+1
+	if f.row++; p.Header.Slot != f.head+1 {
+		f.row = 0
+	}
 	f.head, f.time, f.heard, f.probed = p.Header.Slot, p.Header.Time, now, false
 	f.noteReportLag(p)
 	least := minPatience
@@ -423,6 +425,12 @@ func (f *Follower) arm() {
 	f.timerAt, f.timer = due, f.cfg.After(due.Sub(now), f.check)
 }
 
+// getsEverySlot reports whether a silence is the source's or the log's. A topic that has work in only some slots has a few of those in a row
+// by chance, and its next may be some slots away.
+func (f *Follower) getsEverySlot() bool {
+	return f.row > 0 && (f.opts.EverySlot || f.row >= f.cfg.Network.Params.Heartbeat)
+}
+
 func (f *Follower) check() {
 	f.timer = nil
 	switch now := f.cfg.Now(); {
@@ -432,7 +440,7 @@ func (f *Follower) check() {
 	case f.probed:
 		f.hedge()
 		f.askNewest()
-	case f.expecting && f.inRow && !f.Wide() && !f.repeats.staying(now) && !f.servesNeighbours(now): // a probe of a dead source would double the wait
+	case f.expecting && f.getsEverySlot() && !f.Wide() && !f.repeats.staying(now) && !f.servesNeighbours(now): // a probe of a dead source would double the wait
 		f.rival = &rival{f.source, f.leastAge, f.pace}
 		f.move()
 	default:

@@ -25,7 +25,7 @@ func (f *Follower) shuns(before, view wire.View, now time.Time) bool {
 	switch {
 	case f.Wide() && !f.Skips(f.Source()): // sequencers then do not lead in turn, and one skips itself only to leave
 		return false
-	case f.Skips(f.Source()) || (f.inRow && turn < view): // it says itself if blocks pass over it
+	case f.Skips(f.Source()) || (f.row > 0 && turn < view): // it says itself if blocks pass over it
 		again := f.Skips(f.Source()) || s.missed+size == turn
 		if s.missed = turn; !again {
 			return false
