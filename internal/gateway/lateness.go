@@ -26,6 +26,12 @@ type lateness struct {
 
 func (l *lateness) behind() bool { return l.late > mostLateness }
 
+// endsOutage reports whether a slot that is about to be observed comes after a long silence, and is about as old. The later ones may be
+// on their way: the log makes its open slots final before it goes on.
+func (l *lateness) endsOutage(slot wire.Time, now time.Time) bool {
+	return !l.arrived.IsZero() && now.Sub(l.arrived)-slot.Std().Sub(l.slot.Std()) > mostLateness
+}
+
 // observe takes each slot, and reports whether to ask for a barrier. Passing that shows that no slot is missing.
 func (l *lateness) observe(slot wire.Time, now time.Time) (doubt bool) {
 	if !l.arrived.IsZero() {

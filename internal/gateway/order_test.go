@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
-	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/sim"
@@ -187,9 +185,6 @@ func TestCallsKeepTheirOrderJustAfterAnOutage(t *testing.T) {
 				sent = append(sent, w.submit(0, w.sign(w.Network.Params.Lifetime()-2*time.Second, add(1))))
 				w.Run(50 * time.Microsecond)
 			}
-			// Between an old slot and the next, the gateway knows that it is behind, and refuses at once.
-			sent = slices.DeleteFunc(sent, func(a *attempt) bool { return a.last().Refusal == view.ErrBehind })
-			require.Greater(t, len(sent), 380)
 			w.commitInOrder(5*time.Second, sent...)
 		})
 	}

@@ -55,6 +55,13 @@ func (t *Table) closed(now time.Time) *refusal.Error {
 	return t.cfg.Admission.Stalled(now)
 }
 
+// Wake treats the end of the log's outage like that of a pause, unless the gateway refuses submissions already.
+func (t *Table) Wake(now time.Time) {
+	if t.closed(now) == nil {
+		t.waking.until = now.Add(wakingLasts)
+	}
+}
+
 // serveWoken takes or refuses all the flights that have waited since a pause, unless they are to wait on.
 func (t *Table) serveWoken(now time.Time) {
 	if woke := t.waking.notice(now); woke {
