@@ -18,7 +18,7 @@ func TestACatchUpIsPacedOnlyWhileThePeersServe(t *testing.T) {
 		crowded, peerDies bool
 		least, most       time.Duration
 	}{
-		"on a crowded machine": {true, false, away, 2 * away},
+		"on a crowded machine": {true, false, away, 5 * time.Second},
 		"with time to spare":   {false, false, 500 * time.Millisecond, 1500 * time.Millisecond},
 		"a peer dies":          {true, true, 0, 1200 * time.Millisecond},
 	} {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -57,31 +58,69 @@ func TestReadsOfABusyChainNeedNoSignatureOfTheirOwn(t *testing.T) {
 	})
 }
 
-// readBesideSlots requires that under one read in rarely has a cost of its own.
+// overhearing tells of each message that reaches a core.
+type overhearing struct {
+	node.Core
+	hear func(wire.Message)
+}
+
+func (o overhearing) Receive(from wire.NodeID, m wire.Message) {
+	o.hear(m)
+	o.Core.Receive(from, m)
+}
+
+// readBesideSlots requires that under one read in rarely has a cost of its own, and that each of those has lost a fair race: reads leave
+// their gateway as a train arrives, and reach an executor after its outcomes have left only if its disk is quicker than the network.
 func readBesideSlots(t *testing.T, w *world, rarely int) {
-	r := &reader{w: w, chain: 2}
-	r.beside(time.Second)
-	signed := map[[64]byte]bool{}
-	var answers [][64]byte
-	w.Filter = func(_, _ *sim.Node, m wire.Message) wire.Message {
+	type asked struct {
+		of      *sim.Node
+		request uint64
+	}
+	told, inTime, signed := map[*sim.Node]wire.Slot{}, map[asked]bool{}, map[[64]byte]bool{}
+	for _, id := range w.Network.Executors(2).Nodes {
+		n := w.Node(id)
+		n.Core = overhearing{n.Core, func(m wire.Message) {
+			if ask, ok := m.(*wire.AskReads); ok {
+				for _, read := range ask.Reads {
+					inTime[asked{n, read.Request}] = read.Slot > told[n]
+				}
+			}
+		}}
+	}
+	var trainSent time.Duration
+	var asks, asksOutOfStep, answers, alone, aloneInTime int
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
 		switch m := m.(type) {
+		case *wire.ProvenSlice:
+			if to.ID == w.Network.Gateways().Nodes[0] {
+				trainSent = w.Elapsed()
+			}
+		case *wire.AskReads:
+			if asks++; w.Elapsed()-trainSent > time.Millisecond {
+				asksOutOfStep++
+			}
 		case *wire.Results:
-			signed[m.Signature.Signature] = true
+			signed[m.Signature.Signature], told[from] = true, max(told[from], m.Attestation.Slot)
 		case *wire.Answers:
-			answers = append(answers, m.Answers[0].Signature.Signature)
+			if answers++; !signed[m.Answers[0].Signature.Signature] {
+				alone++
+				if inTime[asked{from, m.Answers[0].Request}] {
+					aloneInTime++
+				}
+			}
 		}
 		return m
 	}
-	_, longest := r.beside(2 * time.Second)
-	alone := 0
-	for _, signature := range answers {
-		if !signed[signature] {
-			alone++
-		}
-	}
-	require.Less(t, rarely*alone, len(answers), "nearly all share the signature of a slot's outcomes")
+	r := &reader{w: w, chain: 2}
+	r.beside(time.Second)
+	asks, asksOutOfStep, answers, alone, aloneInTime = 0, 0, 0, 0, 0
+	_, longest := r.beside(8 * time.Second)
+	require.Zero(t, aloneInTime, "a read that comes before its slot's outcomes leave shares their signature")
+	require.Less(t, 50*asksOutOfStep, asks, "nearly all leave with a train")
+	require.Less(t, rarely*alone, answers, "nearly all share the signature of a slot's outcomes")
 	require.Less(t, longest, 30*time.Millisecond)
 
+	w.Filter = nil
 	r.chain = 1 // which no slot wakes
 	_, longest = r.beside(time.Second)
 	require.Less(t, longest, 30*time.Millisecond)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -18,7 +19,7 @@ type trainLog struct {
 	blocks    map[wire.View]*wire.Proposal
 	voted     map[wire.View]time.Duration // when the first vote left
 	nullified map[wire.View]bool
-	relayed   int
+	relayed   []wire.Report
 }
 
 func (w *world) logTrains() *trainLog {
@@ -28,10 +29,7 @@ func (w *world) logTrains() *trainLog {
 		case *wire.Proposal:
 			l.blocks[m.Block.Header.View] = m
 		case *wire.RelayedShares:
-			// An earlier bundle's heartbeat may miss its leader.
-			if slices.ContainsFunc(m.Reports, func(r wire.Report) bool { return len(r.Verdicts) > 0 }) {
-				l.relayed++
-			}
+			l.relayed = append(l.relayed, m.Reports...)
 		case *wire.Vote:
 			if view := m.Ballot.View; m.Ballot.Kind == wire.Nullify {
 				l.nullified[view] = true
@@ -58,7 +56,12 @@ func TestABundleWithADecidingLegTakesOneVote(t *testing.T) {
 	w.commits(time.Second, a)
 	require.Len(t, l.blocks, 3)
 	require.Len(t, l.voted, 1)
-	require.Zero(t, l.relayed, "each report goes straight to the leader that waits for it")
+	heartbeats := map[wire.ChainID]wire.Slot{}
+	for _, r := range l.relayed {
+		require.Empty(t, r.Verdicts, "each report goes straight to the leader that waits for it")
+		heartbeats[r.Chain] = cmp.Or(heartbeats[r.Chain], r.Slot)
+		require.Equal(t, heartbeats[r.Chain], r.Slot, "only a chain's heartbeat for the earlier bundle may miss its leader")
+	}
 	first := slices.Min(slices.Collect(maps.Keys(l.blocks)))
 	require.Empty(t, l.blocks[first].Block.Body.Batches[0].Signers, "it was proposed on a hint")
 	require.NotZero(t, l.voted[first+2])

@@ -166,7 +166,7 @@ func TestFollowersTakeTheirSlotsFromTheirOwnZoneWhileItServesThem(t *testing.T) 
 		}
 		return m
 	}
-	z.commits(time.Second, z.stream(15*time.Second, 100*time.Millisecond, add(1), add(2))...) // a source that was left at the start is shunned for 10 s
+	z.load(3 * time.Second)
 	crossing = 0
 	z.load(time.Second / 2)
 	require.Zero(t, crossing)

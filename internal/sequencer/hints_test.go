@@ -1,7 +1,6 @@
 package sequencer_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -119,14 +118,7 @@ func TestHintsGoOnAfterOneIsLost(t *testing.T) {
 
 func TestDroppedBlocksAreWithdrawnAndTheirHonestSourceIsKept(t *testing.T) {
 	c, w := watched(t)
-	source, sent := w.follower.Source(), c.gateway.sent
-	// The last slot before the pause is then one that the follower has had at once, and does not get only when it is stale.
-	c.await(time.Second, "a block with a batch", func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(c.blocks)), func(b *wire.Block) bool {
-			return len(b.Body.Batches) > 0 && b.Body.Batches[0].Header.Sequence >= uint64(sent)
-		})
-	})
-	until := c.Elapsed() + 100*ms
+	source, until := w.follower.Source(), c.Elapsed()+100*ms
 	c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
 		if _, proposal := m.(*wire.Proposal); proposal && to.ID != source && c.Elapsed() < until {
 			return nil

@@ -117,7 +117,7 @@ func TestTheIndexDoesNotGrowWithTheBatchesInTheArchive(t *testing.T) {
 	r, _ := newOldRig(t)
 	r.age(15 * time.Second)
 	for range 4 { // in each phase between two folds, of whose segments each has up to three batches
-		require.Less(t, r.indexEntries(0), 4*foldSegments, "of %d batches", len(r.sent))
+		require.Less(t, r.indexEntries(0), 3*foldSegments, "of %d batches", len(r.sent))
 		r.age(500 * time.Millisecond)
 	}
 	r.requireHoldsAll(0)

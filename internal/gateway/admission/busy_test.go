@@ -11,11 +11,16 @@ import (
 	"harborline.example/harborline/internal/protocol/refusal"
 )
 
+const signers = 8
+
 // rush has a few signers send bundles for chains 1 and 2, each followed by a call on chain 2, which is never short of room.
 // So every bundle that waits for chain 1 holds up work for another chain.
 type rush struct {
 	*model
 	bundles source
+	// even has the signers take turns across slots too. Otherwise the first few send one more in each slot than the others.
+	even bool
+	sent int
 }
 
 func newRush() *rush {
@@ -27,7 +32,10 @@ func newRush() *rush {
 func (r *rush) run(d time.Duration, perSlot int) {
 	for range d / slot {
 		for i := range perSlot {
-			signer := sig.PublicKey{byte(1 + i%8)}
+			if r.sent++; r.even {
+				i = r.sent
+			}
+			signer := sig.PublicKey{byte(1 + i%signers)}
 			r.send(NewClaim(0, &signer, 1, 0), NewClaim(0, &signer, 2, 0))
 			r.send(NewClaim(0, &signer, 2, 0))
 		}
@@ -51,24 +59,35 @@ func (r *rush) take(submission any, no *refusal.Error) {
 }
 
 func TestAChainThatIsOnlyBusyIsNotShedAfterAHiccup(t *testing.T) {
-	const capacity = 100
 	for _, hiccup := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond} {
 		for _, load := range []int{90, 97, 100} {
 			t.Run(fmt.Sprint(hiccup, " at ", load, "%"), func(t *testing.T) {
-				r := newRush()
-				r.runs = capacity
-				r.run(time.Second, capacity/2)
-				r.run(2*time.Second, capacity*5/4) // which leaves half a second of work
-				r.runs = 0
-				r.run(hiccup, load)
-				r.runs = capacity
-				r.run(5*time.Second, load)
-				require.Empty(t, r.bundles.refused)
-				require.Less(t, r.bundles.longestInAll, 750*time.Millisecond+hiccup)
-				require.False(t, r.gateways[0].chains[1].slowed)
+				require.Less(t, longestAfterAHiccup(t, hiccup, load, true), 600*time.Millisecond+hiccup)
+				// Signers have equal shares. One that sends 13 in a slot where its share is 12.5 falls behind the others, by up to 200 ms here.
+				require.Less(t, longestAfterAHiccup(t, hiccup, load, false), 750*time.Millisecond+hiccup)
 			})
 		}
 	}
+}
+
+func longestAfterAHiccup(t *testing.T, hiccup time.Duration, load int, even bool) time.Duration {
+	const capacity = 100
+	r := newRush()
+	r.even, r.runs = even, capacity
+	r.run(time.Second, capacity/2)
+	r.run(2*time.Second, capacity*5/4) // which leaves half a second of work
+	r.runs = 0
+	r.run(hiccup, load)
+	r.runs = capacity
+	chain := r.gateways[0].chains[1]
+	for range 5 * time.Second / slot {
+		served := r.bundles.served
+		r.run(slot, load)
+		require.True(t, r.bundles.served == served+capacity || chain.backlog.cost == 0, "the chain is idle while work waits")
+	}
+	require.Empty(t, r.bundles.refused)
+	require.False(t, chain.slowed)
+	return r.bundles.longestInAll
 }
 
 func TestAChainThatStaysSlowIsShedThoughAllItsWorkHoldsUpOtherWork(t *testing.T) {

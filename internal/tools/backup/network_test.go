@@ -139,7 +139,7 @@ func (n *network) awaitArchiving(more int) {
 		}
 	}
 	for dir, want := range wanted {
-		require.Eventually(n.t, func() bool { return archived(dir) >= want }, 5*time.Minute, 50*time.Millisecond, dir)
+		require.Eventually(n.t, func() bool { return archived(dir) >= want }, 2*time.Minute, 50*time.Millisecond, dir)
 	}
 }
 
