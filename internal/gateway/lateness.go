@@ -22,13 +22,15 @@ type lateness struct {
 	slot    wire.Time // of the last slot
 	arrived time.Time // likewise
 	doubted time.Time
+	// firstTrain is the last slot of the train that ended the last long silence.
+	firstTrain wire.Slot
 }
 
 func (l *lateness) behind() bool { return l.late > mostLateness }
 
-// endsOutage reports whether a slot that is about to be observed comes after a long silence, and is about as old. The later ones may be
-// on their way: the log makes its open slots final before it goes on.
-func (l *lateness) endsOutage(slot wire.Time, now time.Time) bool {
+// endsSilence reports whether a slot that is about to be observed comes after a long silence, and is about as old. A log that has stood
+// makes its open train final before it goes on. So only the next train shows whether the gateway has missed anything.
+func (l *lateness) endsSilence(slot wire.Time, now time.Time) bool {
 	return !l.arrived.IsZero() && now.Sub(l.arrived)-slot.Std().Sub(l.slot.Std()) > mostLateness
 }
 

@@ -12,10 +12,11 @@ import (
 
 // waking notices the gateway's own pauses, and has the flights that wait after one.
 type waking struct {
-	turnDue time.Time // a gateway that runs has its next turn by then
-	until   time.Time // when the time to recover from the last pause ends
-	flights []*flight // oldest first
-	bytes   int       // of those
+	turnDue  time.Time // a gateway that runs has its next turn by then
+	until    time.Time // when the time to recover from the last pause ends
+	trainDue time.Time // likewise for the log's pause, or zero
+	flights  []*flight // oldest first
+	bytes    int       // of those
 }
 
 // notice is called in each turn, before anything is refused. It reports whether a pause has just ended.
@@ -32,8 +33,15 @@ func (w *waking) waitsOut(closed *refusal.Error, now time.Time) bool {
 	if closed == nil || closed.Code != refusal.Unavailable {
 		return false
 	}
-	left := w.until.Sub(now)
+	left := w.end().Sub(now)
 	return left > 0 && left <= wakingLasts && w.bytes < maxWakingBytes
+}
+
+func (w *waking) end() time.Time {
+	if w.trainDue.After(w.until) {
+		return w.trainDue
+	}
+	return w.until
 }
 
 func (w *waking) add(f *flight) {
@@ -41,8 +49,8 @@ func (w *waking) add(f *flight) {
 }
 
 func (w *waking) deadline() time.Time {
-	if len(w.flights) > 0 && w.until.Before(w.turnDue) {
-		return w.until
+	if len(w.flights) > 0 && w.end().Before(w.turnDue) {
+		return w.end()
 	}
 	return w.turnDue
 }
@@ -55,12 +63,15 @@ func (t *Table) closed(now time.Time) *refusal.Error {
 	return t.cfg.Admission.Stalled(now)
 }
 
-// Wake treats the end of the log's outage like that of a pause, unless the gateway refuses submissions already.
-func (t *Table) Wake(now time.Time) {
+// AwaitNextTrain has submissions wait as after a pause, unless the gateway refuses them already.
+func (t *Table) AwaitNextTrain(now time.Time) {
 	if t.closed(now) == nil {
-		t.waking.until = now.Add(wakingLasts)
+		t.waking.trainDue = now.Add(wakingLasts)
 	}
 }
+
+// NextTrainCame ends that wait.
+func (t *Table) NextTrainCame() { t.waking.trainDue = time.Time{} }
 
 // serveWoken takes or refuses all the flights that have waited since a pause, unless they are to wait on.
 func (t *Table) serveWoken(now time.Time) {
