@@ -12,7 +12,7 @@ const (
 	// The newest parts are kept up to keptPartBytes, each counting for partBytes more. A page of history then reads each frame once.
 	keptPartBytes, partBytes = 32 << 20, 1 << 10
 	loadsAtOnce              = 32
-	// All go once nothing was loaded for keptPartTicks, which frees their memory.
+	// Each goes keptPartTicks after it was loaded, or an audit could pass batches that are on no disk.
 	keptPartTicks = 4 * ticksPerSecond
 )
 
@@ -23,6 +23,7 @@ type part struct {
 	packs    map[wire.Slot][]wire.OrderedPack // that those have ordered
 	sections map[wire.Place]*pack.Section
 	bytes    int
+	loadedAt int // the tick
 
 	waiting []partUser // nil once it is loaded
 	short   *shortfall // of the most hopeless row that has failed
@@ -40,7 +41,7 @@ type parts struct {
 	byKey   map[partKey]*part
 	kept    []partKey // oldest first
 	bytes   int
-	idle    int // ticks
+	ticks   int
 	loading int
 	queue   []func()
 }
@@ -111,21 +112,21 @@ func (all *parts) start() {
 func (all *parts) end(key partKey, t *part, loaded bool) {
 	waiting, short := t.waiting, t.short
 	if t.waiting = nil; loaded {
-		all.kept, all.bytes = append(all.kept, key), all.bytes+t.bytes+partBytes
+		all.kept, all.bytes, t.loadedAt = append(all.kept, key), all.bytes+t.bytes+partBytes, all.ticks
 	} else {
 		t = nil
 		delete(all.byKey, key)
 	}
-	all.trim(keptPartBytes)
-	all.loading, all.idle = all.loading-1, 0
+	all.trim()
+	all.loading--
 	for _, use := range waiting {
 		use(t, short)
 	}
 	all.start()
 }
 
-func (all *parts) trim(bytes int) {
-	for all.bytes > bytes {
+func (all *parts) trim() {
+	for len(all.kept) > 0 && (all.bytes > keptPartBytes || all.ticks-all.byKey[all.kept[0]].loadedAt > keptPartTicks) {
 		all.bytes -= all.byKey[all.kept[0]].bytes + partBytes
 		delete(all.byKey, all.kept[0])
 		all.kept = all.kept[1:]
@@ -133,9 +134,8 @@ func (all *parts) trim(bytes int) {
 }
 
 func (all *parts) tick() {
-	if all.idle++; all.idle > keptPartTicks {
-		all.trim(0)
-	}
+	all.ticks++
+	all.trim()
 }
 
 // gathererOf is gather for a part.

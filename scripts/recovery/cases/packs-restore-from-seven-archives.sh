@@ -1,7 +1,8 @@
 # Every machine is lost, with five of storage's twelve archives. The backup is older than the payments, whose shards were never archived.
 # Right: a restore and a recovery bring back every packed payment. CONTROL=1 loses no archive.
 LIFETIME=60 PRODUCTION=${PRODUCTION-1}
-make_net 4 12; [ -z "${WEED:-}" ] || start_s3; new_archive $STORAGE $SEQUENCERS; boot; sleep 3; back_up
+make_net 4 12; [ -z "${WEED:-}" ] || start_s3; new_archive $STORAGE $SEQUENCERS; boot; sleep 3
+[ -n "$PRODUCTION" ] || release_shards; back_up
 MEMO=4000 pay 50 4 record; archive_all $SEQUENCERS; [ -n "$PRODUCTION" ] || release_shards
 stop KILL $NODES; expire_pieces
 five=$([ -n "$CONTROL" ] || printf 'storage-%d\n' 0 2 4 6 8)
