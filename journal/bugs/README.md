@@ -29,6 +29,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A busy chain that had stopped took calls for 80 slots, not 26](a-stopped-busy-chain-refuses-late.md)
 - [A stripe was not synced after a kill](a-stripe-was-not-synced-after-a-kill.md)
 - [A test of links waited for ever](a-test-of-links-hung.md)
+- [A chain that waited for verdicts blamed its sequencer](a-waiting-chain-blames-its-source.md)
 - [A zone's loss and return refused work](a-zones-loss-refuses-work.md)
 - [One executor's zone made `status` fail at every gateway](a-zones-name-blinds-status.md)
 - [An abandoned era in the archive spoils a later restore](abandoned-era-spoils-a-restore.md)
@@ -36,6 +37,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After a storage node was added, the warning on redundancy never ended](added-storage-never-whole.md)
 - [A node that had been down refused an address that another seat had left](address-that-was-left.md)
 - [A well storage group hid a failing one from the alerts](alerts-with-storage-groups.md)
+- [An audit passed a lost pack from memory](an-audit-passed-a-lost-pack-from-memory.md)
 - [An audit read no stripe, and nothing else found rot](an-audit-read-no-stripe.md)
 - [Answers differed from their description and their generated types](answers-differ-from-their-types.md)
 - [The answers of a chain's replicas could miss each other for ever](answers-of-replicas-miss-each-other.md)
@@ -75,6 +77,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [In TypeScript, a call passed one that waited for the registry](call-passes-one-that-waits-for-the-registry.md)
 - [Go spent a call's whole timeout at one deaf gateway](call-spends-its-timeout-at-a-deaf-gateway.md)
 - [A given-up call without a position ran after its signer's later calls (partly open)](call-without-a-position-runs-late.md)
+- [A gateway refused a few calls just after the log's outage](calls-are-refused-just-after-an-outage.md)
 - [Go's unary calls outlasted their timeout](calls-outlast-their-timeout.md)
 - [Calls that the client could not sign ran after later ones](calls-outside-the-order.md)
 - [A cancel passes the order that was sent ahead of it](cancel-passes-its-order.md)
