@@ -64,10 +64,8 @@ type failing struct {
 	fresh map[string]bool
 }
 
-func failReads(n *sim.Node, fault func(name string) error) *sim.Archive {
-	a := archiveOf(n)
-	n.Archiving.Archive = failing{a, fault, map[string]bool{}}
-	return a
+func failReads(n *sim.Node, fault func(name string) error) {
+	n.Archiving.Archive = failing{archiveOf(n), fault, map[string]bool{}}
 }
 
 func (a failing) Get(name string, offset int64, length int) ([]byte, error) {
