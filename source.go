@@ -107,7 +107,7 @@ import "embed"
 //go:embed internal/protocol/quirk/*[^t].go
 //go:embed internal/protocol/refusal/*[^t].go
 //go:embed internal/protocol/wire/*[^t].go internal/protocol/wire/*[^s]t.go
-//go:embed internal/tools/health/*[^t].go internal/tools/health/*[^s]t.go
+//go:embed internal/tools/health/*[^t].go internal/tools/health/*[^s]t.go internal/tools/health/*[^e]st.go
 //go:embed internal/tools/observer/*[^t].go
 //go:embed internal/tools/observer/changelog/*[^t].go
 //go:embed internal/tools/observer/uplink/*[^t].go

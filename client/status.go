@@ -42,6 +42,8 @@ type NodeStatus struct {
 	ArchiveCrowded bool
 	// Backfilling says that it takes part in new work, and is unready only since it is still getting the past back.
 	Backfilling bool
+	// HoldsPast says that its storage group has grown, and that it has a stripe of all that was saved before.
+	HoldsPast bool
 	// ArchiveUnreadDays is how long the archived file that it read longest ago has gone unread. Only a read shows rot.
 	ArchiveUnreadDays int
 	// Zone is the one that it last named, if any.
@@ -97,6 +99,7 @@ func StatusOf(gateway int, reply *pb.StatusResponse) *Status {
 			Name: node.GetName(), Answering: node.GetAnswering(), Unready: node.GetUnready(), Outdated: node.GetOutdated(),
 			ArchiveFault: node.GetArchiveFault(), ArchiveCrowded: node.GetArchiveCrowded(), Backfilling: node.GetBackfilling(),
 			ArchiveUnreadDays: int(node.GetArchiveUnreadDays()), Zone: node.GetZone(), NewestRules: int(node.GetNewestRules()),
+			HoldsPast: node.GetHoldsPast(),
 		})
 	}
 	return s

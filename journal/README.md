@@ -48,7 +48,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 
 ## Storage
 
-- [A grown group keeps its past on its first nodes](a-grown-group-and-its-past.md)
+- [A grown group's past](a-grown-group-and-its-past.md)
 - [How a storage node knows what it owes](storage-node.md) (its rebuild before signing was replaced by [a backfill](storage-backfill.md))
 - [Storage groups](storage-groups.md)
 - [What makes a sync cheap](fsync.md)

@@ -209,6 +209,13 @@ func TestAStorageAddressIsUndoneWhileAGatewayIsDown(t *testing.T) {
 
 func TestAddedStorageDoesNotStandInForThatOfOlderBatches(t *testing.T) {
 	w := newChanging(t)
+	learn := w.Filter
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		if _, is := m.(*wire.PackCertificate); is { // so the batches stay as they were saved
+			return nil
+		}
+		return learn(from, to, m)
+	}
 	attempts := w.stream(100*time.Millisecond, 5*time.Millisecond, add(1), add(2))
 	for index := range uint8(3) {
 		w.reseats(seatOf(wire.RoleStorage, 4+index))

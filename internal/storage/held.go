@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/storage/packing"
@@ -14,7 +15,7 @@ import (
 func (n *Node) startPacking() (err error) {
 	var unread error
 	ordered := func(yield func(wire.CatalogEntry) bool) { unread = n.index.checkPacks(yield) }
-	if n.packs, err = packing.Start(n.cfg, (*packingHost)(n), ordered, n.index.checkpoint.Striped); err != nil || !indexDamaged(unread) {
+	if n.packs, err = packing.Start(n.cfg, (*packingHost)(n), ordered, n.index.checkpoint.Striped, n.index.checkpoint.Added); err != nil || !indexDamaged(unread) {
 		return cmp.Or(err, unread)
 	}
 	n.warnOfIndex(unread) // it is replaced, and the log names them again
@@ -39,6 +40,8 @@ func (h *packingHost) Signs() bool {
 	n := (*Node)(h)
 	return n.standing.placed && n.standing.signing && n.standing.introduced && !n.diskFull() && !n.follower.Doubted()
 }
+
+func (h *packingHost) Keys() []sig.PublicKey { return h.keys }
 
 func (h *packingHost) EnteredTo() wire.Slot { return h.books.checkpoint.PackedTo }
 

@@ -78,6 +78,7 @@ type checkpoint struct {
 	PackedTo wire.Slot            // the last of the packs that the slots up to Head have ordered
 	Packed   spans.Set[wire.Slot] // up to there, and in no gap: those whose shards the node need not have
 	Striped  wire.Slot            // the node has held its stripes of the packs up to here
+	Added    wire.Slot            // the same, for those from before its seat
 }
 
 // marks is what the node has found out about itself, and must still know after a restart.
@@ -157,6 +158,10 @@ func (p *checkpoint) Code(c *codec.Coder) {
 		codec.Uint(c, &p.PackedTo)
 		p.Packed.Code(c)
 		codec.Uint(c, &p.Striped)
+		added := p.Added != 0
+		if c.Mark('a', &added); added {
+			codec.Uint(c, &p.Added)
+		}
 	}
 }
 

@@ -61,6 +61,7 @@ func (n *Node) planPacks(r *round) {
 		packedTo = r.packs[len(r.packs)-1].Pack.Last
 	}
 	r.striped, r.readable = min(packedTo, n.packs.HeldThrough()), n.packs.Readable()
+	r.added = min(packedTo, n.packs.AddedThrough())
 	r.restored = n.books.checkpoint.unpackedOf(n.packs.Restored(), n.cfg.Network)
 	if n.mustUnpack() && n.upkeep.idle() { // or else their shards may be on their way out
 		for _, s := range n.packs.Broken() {
@@ -140,6 +141,7 @@ func (u *update) forgetPacks(seatAdded, kept wire.Slot) {
 		return true
 	}))
 	p.Packed, p.Striped = p.Packed.Without(slots{After: p.PackedTo, Until: was}), min(p.Striped, p.PackedTo)
+	p.Added = min(p.Added, p.PackedTo)
 	if gap := (slots{After: max(p.PackedTo, seatAdded), Until: min(was, kept)}); !gap.Empty() {
 		u.addGap(gap)
 		u.uncertified = gap

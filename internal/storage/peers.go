@@ -206,9 +206,17 @@ func (n *Node) redundancy() (r redundancy, known bool) {
 		return r, false
 	}
 	due, first := n.peers.due[len(n.peers.due)-1], n.cfg.Network.FirstSize(n.group)
-	// A batch lies on the seats that there were at its time, and needs more of them the more there were.
-	for i := range n.cfg.Network.Group(n.group).Size() {
-		if p := &n.peers.all[i]; !p.vouches || p.complete < due || !n.alive(p) {
+	group, spread := n.cfg.Network.Group(n.group), true
+	lacks := func(p *peer) bool { return !p.vouches || p.complete < due || !n.alive(p) }
+	for i := range group.Size() {
+		spread = spread && (lacks(&n.peers.all[i]) || n.packs.HoldsPast(uint8(i)))
+	}
+	if spread {
+		first = group.Size()
+	}
+	// Until then a batch lies on the seats that there were at its time, and needs more of them the more there were.
+	for i := range group.Size() {
+		if lacks(&n.peers.all[i]) {
 			r.lacking++
 		}
 		if size := i + 1; size >= first {
@@ -219,7 +227,6 @@ func (n *Node) redundancy() (r redundancy, known bool) {
 			}
 		}
 	}
-	group := n.cfg.Network.Group(n.group)
 	r.critical = r.critical || group.Size()-r.lacking < int(n.packs.Needed())+group.Absent
 	return r, true
 }

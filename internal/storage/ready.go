@@ -47,7 +47,7 @@ func (n *Node) fitness(m *wire.AskFitness) *wire.Fitness {
 	heard := n.standing.introduced
 	return &wire.Fitness{
 		Request: m.Request, Fit: able && heard, Unheard: able && !heard, Zone: n.cfg.Zone, Knows: n.cfg.Network.Program().Knows,
-		Packed:       n.packs.Needed() > 0,
+		Packed: n.packs.Needed() > 0, HoldsPast: n.packs.HoldsPast(n.position),
 		ArchiveFault: n.archiveFault(), ArchiveCrowded: n.archiver.Crowded(),
 		ArchiveUnreadDays: max(n.archiver.UnreadDays(), n.pages.archiver.UnreadDays(), uint32(n.packs.Unread().Hours()/24)),
 		Backfilling:       heard && n.takesPart() && (!n.rebuilt() || n.owesMissed() || n.lacksStripes()),

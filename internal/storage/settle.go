@@ -84,7 +84,7 @@ type round struct {
 	packsKeepUp        bool
 	packs              []wire.CatalogEntry
 	broken, restored   spans.Set[wire.Slot]
-	striped            wire.Slot
+	striped, added     wire.Slot
 	readable           spans.Set[wire.Slot] // of the packs
 	flush              bool
 	roomToCompact      uint64
@@ -197,7 +197,7 @@ func (n *Node) settle() {
 	r := n.plan()
 	changes := len(r.held)+len(r.dropped)+len(r.debts)+len(r.damages)+len(r.unread)+len(r.found)+len(r.changes)+r.doubts > 0 ||
 		len(r.emptied) > 0 || r.writeOffFrom != nil || k.checkpoint.scanning() || r.marks != k.checkpoint.marks ||
-		len(r.packs)+len(r.broken)+len(r.restored) > 0 || r.striped != k.checkpoint.Striped
+		len(r.packs)+len(r.broken)+len(r.restored) > 0 || r.striped != k.checkpoint.Striped || r.added != k.checkpoint.Added
 	k.unflushed = k.unflushed || changes
 	since := n.cfg.Now().Sub(k.flushed)
 	due := since >= flushIdleEvery || (k.unflushed && since > flushEvery-time.Second) || r.marks != k.checkpoint.marks
@@ -343,7 +343,7 @@ func (r *round) enter(u *update) error {
 	u.enterPacks(r.packs)
 	u.unpack(r.broken)
 	u.repack(r.restored)
-	u.checkpoint.Striped = r.striped
+	u.checkpoint.Striped, u.checkpoint.Added = r.striped, r.added
 	r.writeOffNext = u.writeOff(r.writeOffFrom)
 	for _, d := range r.debts {
 		u.order(d)

@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [One storage node that kept crashing stopped all packs](a-crash-loop-stopped-packs.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
+- [A grown storage group lost its past with its first nodes](a-grown-group-lost-its-past.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)
 - [A storage node dropped a record that it owed](a-late-record-was-dropped-though-owed.md)
 - [viem gave a leg's call the receipt of an earlier one](a-leg-gets-an-earlier-legs-receipt.md)

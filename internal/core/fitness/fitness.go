@@ -65,6 +65,7 @@ type Poll struct {
 	began  time.Time
 	fit    wire.MemberSet // by index in the committee
 	packed wire.MemberSet // the fit ones that say so
+	past   wire.MemberSet // the fit ones that hold all from before the group grew
 }
 
 // NewPoll returns a poll that has asked nobody yet.
@@ -79,6 +80,9 @@ func (p *Poll) Hear(from wire.NodeID, answer *wire.Fitness) {
 		if p.fit.Add(index); answer.Packed {
 			p.packed.Add(index)
 		}
+		if answer.HoldsPast {
+			p.past.Add(index)
+		}
 	}
 }
 
@@ -91,6 +95,12 @@ func (p *Poll) HolderUnfit() bool {
 
 // Check asks those that are not known to be fit. It reports whether enough are, or once the patience has passed, why not.
 func (p *Poll) Check(need Need) (bool, error) {
+	_, index := p.position(p.seat)
+	return p.check(need, int(index)+1)
+}
+
+// check is told the least size of the committee whose batches the seat may keep.
+func (p *Poll) check(need Need, leastSize int) (bool, error) {
 	n := p.cfg.Network
 	group, index := p.position(p.seat)
 	committee, firstSize := n.Sequencers(), n.Sequencers().Size()
@@ -107,8 +117,12 @@ func (p *Poll) Check(need Need) (bool, error) {
 			unfit = append(unfit, n.Name(id))
 		}
 	}
-	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too.
-	for size := max(firstSize, int(index)+1); size <= max(committee.Size(), int(index)+1); size++ {
+	// A batch lies on the seats that there were at its time, so each earlier size must be able to spare this one too, until enough of the
+	// present seats hold the past.
+	if p.past.Remove(index); p.past.Count() >= need(committee.Thresholds, pack.Holders(committee.Size(), committee.Thresholds)) && p.past.Count() > 0 {
+		firstSize = committee.Size()
+	}
+	for size := max(firstSize, leastSize); size <= max(committee.Size(), int(index)+1); size++ {
 		needed := need(committee.Thresholds, 0)
 		if p.seat.Role == wire.RoleStorage {
 			needed = need(n.GroupThresholds(size), p.holders(size))
@@ -128,10 +142,14 @@ func (p *Poll) Check(need Need) (bool, error) {
 
 // CheckReplacement is Check for a storage seat whose node's data is to be given up.
 func (p *Poll) CheckReplacement() (bool, error) {
+	need := SureRebuild
 	if p.HolderUnfit() {
-		return p.Check(SureRebuildOrQuorum)
+		need = SureRebuildOrQuorum
 	}
-	return p.Check(SureRebuild)
+	if p.cfg.Network.Rules().Since7() { // an added seat may have the last stripes from before its time
+		return p.check(need, 1)
+	}
+	return p.Check(need)
 }
 
 // holders is how many of a storage group's first seats rebuild all that was saved while it had that size. If enough are fit for its

@@ -2,6 +2,7 @@ package retrieval
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harborline.example/harborline/internal/core/node"
@@ -65,6 +66,7 @@ func (f *Fetcher) ask(wants []*Want) {
 			}
 			f.send(unrelied)
 		}
+		f.askAdded(sources, wants)
 	}
 	for _, w := range wants {
 		if w.attempt.awaited == 0 {
@@ -90,6 +92,29 @@ func (f *Fetcher) askPacked(all sources, wants []*Want) {
 	}
 }
 
+// askAdded turns to the nodes that joined after a want's batch, once its own are used up. They have no shard of it, but may read it from a pack.
+// An audit asks them all, so that they read their stripes.
+func (f *Fetcher) askAdded(all sources, wants []*Want) {
+	short := func(w *Want) bool { return len(w.attempt.shards)+w.attempt.awaited < w.attempt.needed }
+	if !slices.ContainsFunc(wants, func(w *Want) bool { return short(w) || w.everyShard }) {
+		return
+	}
+	for _, s := range all.ranked(f.turn, f.nearby) {
+		r, unrelied := &request{source: s, relied: true, enough: true}, &request{source: s, enough: true}
+		for _, w := range wants {
+			if s.index < w.coding.Shards || w.slot == 0 {
+				continue
+			} else if short(w) {
+				r.add(w)
+			} else if w.everyShard {
+				unrelied.add(w)
+			}
+		}
+		f.send(r)
+		f.send(unrelied)
+	}
+}
+
 // notePacked goes by one node's word, since a false one costs only a round trip.
 func (f *Fetcher) notePacked(w *Want, cause wire.StorageCause) {
 	if group := w.coding.Group; cause == wire.StoragePacked && f.cfg.Network.Rules().Since6() {
@@ -107,10 +132,10 @@ func (r *request) shardsFor(w *Want) int {
 	return 1
 }
 
-// add includes a want, unless its attempt has asked this node already, or the node was added after its batch.
+// add includes a want, unless its attempt has asked this node already, or it is for the shard of a node that was added after its batch.
 func (r *request) add(w *Want) {
 	a, index := w.attempt, r.source.index
-	if index >= w.coding.Shards || !a.asked.Add(index) {
+	if (index >= w.coding.Shards && !r.enough) || !a.asked.Add(index) {
 		return
 	}
 	if r.relied {

@@ -60,6 +60,7 @@ type NodeStatus struct {
 	ArchiveFault      bool       // it gives its archive as a cause of that
 	ArchiveCrowded    bool       // as in wire.Fitness
 	Backfilling       bool       // likewise
+	HoldsPast         bool       // likewise
 	ArchiveUnreadDays uint32     // likewise, in its last answer
 	Zone              string     // likewise
 	Knows             wire.Rules // likewise
@@ -287,7 +288,7 @@ func (p *probe) status() *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{
 			Node: id, Answering: answering, Unready: unready, ArchiveFault: unready && answer.ArchiveFault,
 			ArchiveCrowded: answering && answer.ArchiveCrowded, Backfilling: unready && answer.Backfilling,
-			ArchiveUnreadDays: answer.ArchiveUnreadDays, Zone: answer.Zone, Knows: answer.Knows,
+			ArchiveUnreadDays: answer.ArchiveUnreadDays, Zone: answer.Zone, Knows: answer.Knows, HoldsPast: answering && answer.HoldsPast,
 		})
 	}
 	return status

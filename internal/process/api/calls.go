@@ -283,7 +283,7 @@ func (s *service) Status(ctx context.Context, request *pb.StatusRequest) (*pb.St
 		reply.Nodes = append(reply.Nodes, &pb.NodeStatus{
 			Name: s.network.Name(node.Node), Answering: node.Answering, Unready: node.Unready, ArchiveFault: node.ArchiveFault,
 			ArchiveCrowded: node.ArchiveCrowded, Backfilling: node.Backfilling, Outdated: s.outdated(node.Node),
-			ArchiveUnreadDays: node.ArchiveUnreadDays, Zone: node.Zone, NewestRules: uint32(node.Knows),
+			ArchiveUnreadDays: node.ArchiveUnreadDays, Zone: node.Zone, NewestRules: uint32(node.Knows), HoldsPast: node.HoldsPast,
 		})
 	}
 	return reply, nil

@@ -54,10 +54,13 @@ func checkAddress(p *wire.Pack, at Address) error {
 
 func leaf(chunk []byte) sig.Hash { return sig.DigestBytes("harborline/chunk/1", chunk) }
 
-// Checked is a chunk that is known to be true. It has its digest if a check has worked that out, so that nothing hashes it again.
+// Checked is a chunk that is known to be true, unless it is of an added stripe. It has its digest if a check has worked that out, so that
+// nothing hashes it again.
 type Checked struct {
 	Chunk
-	leaf sig.Hash // or zero
+	// Rebuilds is nil but in the chunk of an added stripe, which is only a claim. It has the true digests of the row's data chunks.
+	Rebuilds []wire.ChunkDigest
+	leaf     sig.Hash // or zero
 }
 
 func (c *Checked) digest() sig.Hash {
@@ -75,13 +78,17 @@ func CheckChunk(p *wire.Pack, at Address, c Chunk) (Checked, error) {
 		return Checked{}, err
 	}
 	if len(c.Data) == ChunkLength(p, at.Row) {
-		checked := Checked{c, leaf(c.Data)}
-		root, ok := merkle.Climb(checked.leaf, at.Row, Rows(p), c.InStripe)
-		if ok && merkle.Verify(p.Root, root, int(at.Stripe), int(p.Coding.Shards), c.InPack) {
+		checked := Checked{Chunk: c, leaf: leaf(c.Data)}
+		if isProven(p, at, wire.ChunkDigest{Digest: checked.leaf, InStripe: c.InStripe, InPack: c.InPack}) {
 			return checked, nil
 		}
 	}
 	return Checked{}, fmt.Errorf("row %d of stripe %d: %w", at.Row, at.Stripe, ErrFalseChunk)
+}
+
+func isProven(p *wire.Pack, at Address, d wire.ChunkDigest) bool {
+	root, ok := merkle.Climb(d.Digest, at.Row, Rows(p), d.InStripe)
+	return ok && merkle.Verify(p.Root, root, int(at.Stripe), int(p.Coding.Shards), d.InPack)
 }
 
 // Tree is what a holder keeps beside its stripe, so that it can prove a chunk without reading the others.
@@ -102,19 +109,30 @@ func (t *Tree) Of(p *wire.Pack, stripe uint8) bool {
 type Prover struct {
 	stripe merkle.Tree
 	inPack []sig.Hash
+	// These are for an added stripe.
+	data  []Prover
+	maker sig.PublicKey
 }
 
 // Prover trusts the tree, since a damaged one only makes chunks fail CheckChunk.
-func (t *Tree) Prover() Prover { return Prover{merkle.New(t.Leaves), t.InPack} }
+func (t *Tree) Prover() Prover { return Prover{stripe: merkle.New(t.Leaves), inPack: t.InPack} }
 
 // Chunk returns a row's data with its proofs.
 func (p Prover) Chunk(row int, data []byte) Chunk {
 	return Chunk{Data: data, InStripe: p.stripe.Proof(row), InPack: p.inPack}
 }
 
+// Check takes what a holder has read of its own stripe, of either kind.
+func (p Prover) Check(of *wire.Pack, at Address, data []byte) (Checked, error) {
+	if p.data != nil {
+		return p.claim(at.Row, data)
+	}
+	return CheckChunk(of, at, p.Chunk(at.Row, data))
+}
+
 // Own is Chunk for the very data from which the node has made the tree.
 func (p Prover) Own(row int, data []byte) Checked {
-	return Checked{p.Chunk(row, data), p.stripe[0][row]}
+	return Checked{Chunk: p.Chunk(row, data), leaf: p.stripe[0][row]}
 }
 
 // Code implements codec.Value.

@@ -15,6 +15,8 @@
 // codeword, and has exactly the log's blocks and sections. Honest nodes give receipts only for a pack that more nodes have
 // verified than may lie, so any Needed stripes of a certified pack give every reader the ordered bytes.
 //
+// A seat that joins later keeps one more parity stripe, which the root does not cover: see added.go.
+//
 // Nothing here has a clock, socket or goroutine. A Builder or a Verifier serves one caller at a time.
 package pack
 

@@ -14,7 +14,7 @@ import (
 )
 
 func FuzzValues(f *testing.F) {
-	codectest.FuzzValues(f, new(pack.Chunk), new(pack.Tree), new(pack.Section))
+	codectest.FuzzValues(f, new(pack.Chunk), new(pack.Tree), new(pack.AddedTree), new(pack.Section))
 }
 
 func FuzzIndex(f *testing.F) {

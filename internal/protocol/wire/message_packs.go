@@ -64,11 +64,19 @@ type Chunk struct {
 	InStripe, InPack []sig.Hash
 }
 
+// ChunkDigest is a Chunk without its data.
+type ChunkDigest struct {
+	Digest           sig.Hash
+	InStripe, InPack []sig.Hash
+}
+
 // FoundChunk answers AskChunk. It has no data if the sender cannot serve that chunk now.
 type FoundChunk struct {
 	Request uint64
 	Chunk
 	Lost bool // the sender has looked, and that chunk of its stripe is missing or wrong. Release 0.6.0 never says so
+	// Rebuilds comes in place of the proofs with a chunk of a stripe past the pack's own. It has the row's data chunks.
+	Rebuilds []ChunkDigest
 }
 
 // Code implements codec.Value.
@@ -118,6 +126,19 @@ func (f *FoundChunk) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Request)
 	f.Chunk.Code(c)
 	c.Mark('l', &f.Lost)
+	added := len(f.Rebuilds) > 0
+	if c.Mark('a', &added); !added {
+		return
+	} else if codec.List(c, &f.Rebuilds, MaxMembers); len(f.Rebuilds) == 0 {
+		c.Fail("the list of digests is empty")
+	}
+}
+
+// Code implements codec.Value.
+func (d *ChunkDigest) Code(c *codec.Coder) {
+	d.Digest.Code(c)
+	CodeProof(c, &d.InStripe)
+	CodeProof(c, &d.InPack)
 }
 
 // Code implements codec.Value.

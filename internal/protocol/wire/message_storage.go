@@ -177,6 +177,8 @@ type Fitness struct {
 	Zone string
 	// Knows are the newest rules of the node's program.
 	Knows Rules
+	// HoldsPast says that a storage node's group has grown, and that the node has a stripe of all that was saved before.
+	HoldsPast bool
 }
 
 // Code implements codec.Value.
@@ -209,6 +211,7 @@ func (f *Fitness) Code(c *codec.Coder) {
 	f.Migration.Code(c)
 	codeZone(c, &f.Zone)
 	codec.Uint(c, &f.Knows)
+	c.Mark('p', &f.HoldsPast)
 }
 
 // Code implements codec.Value.

@@ -78,6 +78,6 @@ func (c *Core) reviewBroken() {
 	unpacked := c.host.Unpacked()
 	h.readWhole = spans.InAtLeast(2, h.readWhole, unpacked)
 	h.restored = spans.InAtLeast(2, unpacked, c.heldBy(func(coding wire.Coding) int {
-		return min(pack.Signers(c.members(), coding.Needed), int(coding.Shards))
+		return min(pack.Signers(c.members(), coding.Needed), c.holders(coding))
 	}))
 }

@@ -213,7 +213,7 @@ func (c *Core) takeIn(b *build) {
 		}
 		clear(b.queue[:count])
 		b.queue, b.launched = b.queue[count:], b.launched-count
-		if err != nil || b.draft.trees != nil {
+		if err != nil || b.draft.provers != nil {
 			c.endBuild(b, err)
 		} else if b.failure != nil || !c.needs(b) {
 			c.endBuild(b, cmp.Or(b.failure, errNeedless))

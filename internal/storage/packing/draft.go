@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -47,9 +48,9 @@ type draft struct {
 
 	// These are set once it has every chunk.
 	pack    wire.Pack
-	trees   []pack.Tree
-	provers []pack.Prover
-	usedAt  int // the tick in which an offer last needed it
+	tree    codec.Value   // that follows one stripe in its file
+	provers []pack.Prover // of every stripe
+	usedAt  int           // the tick in which an offer last needed it
 }
 
 type drafts struct {
@@ -220,11 +221,12 @@ func (d *draft) add(at pack.Address, data []byte) (err error) {
 }
 
 func (d *draft) finish(built *pack.Built) {
-	if d.pack, d.trees = built.Pack, built.Trees; d.parity == nil {
-		d.trees = d.trees[d.first:][:1]
+	if d.pack = built.Pack; d.parity == nil {
+		d.tree = &built.Trees[d.first]
+		return
 	}
-	for i := range d.trees {
-		d.provers = append(d.provers, d.trees[i].Prover())
+	for i := range built.Trees {
+		d.provers = append(d.provers, built.Trees[i].Prover())
 	}
 }
 

@@ -1,6 +1,7 @@
 package packing
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -25,6 +26,8 @@ const (
 // holdings says of each ordered pack whether the node holds its stripe. The sets have the packs' slots.
 type holdings struct {
 	states
+	// adds says that the rules have the node keep added stripes (past.go).
+	adds bool
 	// excused are packs whose certificates do not count on this seat.
 	excused spans.Set[wire.Slot]
 	// broken, restored and readWhole are as in broken.go.
@@ -51,10 +54,10 @@ type suspect struct {
 
 const anyRow = -1
 
-// HeldThrough is the slot up to which the node holds its stripe of each ordered pack that is not broken. It has no bound
+// HeldThrough is the slot up to which the node holds its stripe of each ordered pack that is not broken, leaving the added ones aside. It has no bound
 // if the node holds them all.
 func (c *Core) HeldThrough() wire.Slot {
-	if unheld := c.held.unheld().Without(c.held.broken...); len(unheld) > 0 {
+	if unheld := c.held.unheld().Without(c.held.broken...).Without(c.added()...); len(unheld) > 0 {
 		return unheld[0].After
 	}
 	return math.MaxUint64
@@ -100,7 +103,7 @@ func (c *Core) recallHeld(through wire.Slot) {
 }
 
 func (c *Core) heldSlots() spans.Set[wire.Slot] {
-	return c.catalog.striped(c.position).Without(c.held.unheld()...)
+	return c.kept().Without(c.held.unheld()...)
 }
 
 // anyOf picks from a set that is not empty.
@@ -112,8 +115,10 @@ func (c *Core) anyOf(slots spans.Set[wire.Slot]) wire.Slot {
 	return slots[0].After + at + 1
 }
 
-// hasStripe is false for an empty pack, and for one from before the node's seat was added.
-func (c *Core) hasStripe(p *wire.Pack) bool { return c.position < p.Coding.Shards && !p.Empty() }
+// hasStripe is false for an empty pack, and under earlier rules for one from before the node's seat was added.
+func (c *Core) hasStripe(p *wire.Pack) bool {
+	return (c.held.adds || !pack.IsAdded(p, c.position)) && !p.Empty()
+}
 
 // owe takes a pack that has joined the catalog.
 func (c *Core) owe(p *wire.Pack, signed bool) {
@@ -124,7 +129,7 @@ func (c *Core) owe(p *wire.Pack, signed bool) {
 	if c.turns.due = true; shelved || !c.hasStripe(p) {
 		return
 	}
-	if h.set(unchecked, p.Slots()); !signed {
+	if h.set(unchecked, p.Slots()); !signed || pack.IsAdded(p, c.position) {
 		h.excused = h.excused.With(p.Slots())
 	}
 }
@@ -177,7 +182,7 @@ func (c *Core) startChecks() {
 			}
 		})
 	}
-	switch waiting := h.states[unchecked].Without(h.taken...); {
+	switch waiting := c.certifiedFirst(h.states[unchecked].Without(h.taken...)); {
 	case h.looking || h.checking >= checksAtOnce:
 	case len(h.suspects) > 0:
 		lookUp(h.suspects[0].slot, func(p *wire.Pack) {
@@ -218,10 +223,10 @@ func (c *Core) judge(r *reading, done func(sound bool)) {
 			c.doubtAll()
 		}
 		switch answer := disklog.AnswerOf(err); {
+		case errors.Is(err, errOfAnother), answer == disklog.Unavailable && was != lost:
+			h.set(unreadable, p.Slots())
 		case answer.IsLoss():
 			h.set(lost, p.Slots())
-		case answer == disklog.Unavailable && was != lost:
-			h.set(unreadable, p.Slots())
 		case answer == disklog.Sound && was == unchecked && r.sync && losses == h.losses:
 			h.set(held, p.Slots())
 		}
@@ -251,7 +256,7 @@ func (c *Core) startMending() {
 	if h.mending || len(lacking) == 0 || c.ticks < h.mendAfter {
 		return
 	}
-	wanted := lacking.Without(h.broken...)
+	wanted := c.certifiedFirst(lacking.Without(h.broken...))
 	if len(wanted) == 0 {
 		wanted = lacking
 	}
@@ -271,7 +276,11 @@ func (c *Core) mend(p *wire.Pack) {
 	h := &c.held
 	h.mended = p.Last
 	flatOut := func() pace { return 0 }
-	c.shelve(p, flatOut, func(d *draft, done func(error)) { c.recode(p, d, nil, done) }, func(written bool, err error) {
+	fill := func(d *draft, done func(error)) { c.recode(p, d, nil, done) }
+	if pack.IsAdded(p, c.position) {
+		fill = func(d *draft, done func(error)) { c.addStripe(p, d, done) }
+	}
+	c.shelve(p, flatOut, fill, func(written bool, err error) {
 		if h.mending = false; err != nil {
 			h.mendAfter = c.ticks + restTicks
 			c.failed("repair", p.First, err)

@@ -11,8 +11,8 @@ import (
 )
 
 // This file cuts the log into lots, each of which becomes a pack. A lot ends with its range, which has a fixed number of slots. From
-// version 7 of the rules on it ends sooner, with the slot that brings its sections to packBytes. Its end thus follows from its first slot
-// and the log, so all members find the same lots without a word.
+// version 7 of the rules on it ends sooner, with the slot that brings its sections to packBytes, or that adds a seat to the group. Its end thus
+// follows from its first slot and the log, so all members find the same lots without a word.
 
 const (
 	// usualPackBytes take under 3 s at the peak. Larger packs would need more memory, and smaller ones a longer catalog.
@@ -124,7 +124,7 @@ func (c *Core) isWhole(r *lot) bool {
 
 // add takes the weights of a lot's next slots, up to one.
 func (c *Core) add(r *lot, weights []weight, upTo wire.Slot) {
-	end := c.rangeEnd(r.first)
+	end := min(c.rangeEnd(r.first), c.grownAfter(r.first))
 	for _, w := range weights {
 		if r.last != 0 || w.slot > end {
 			break

@@ -18,7 +18,8 @@
 //     signed for. So it does if the log had not come to SignedFrom by then.
 //   - The catalog has only packs that a final block has ordered, and they adjoin from slot 1 (catalog.go).
 //   - A stripe counts as held only once it has been read, and as lost only once it was found missing or wrong (states.go).
-//   - Every chunk from a peer or the shelf is checked against the pack's root before it is used or served (chunks.go).
+//   - Every chunk from a peer or the shelf is checked against the pack's root before it is used or served. For an added stripe (past.go), the
+//     data that it rebuilds is (chunks.go).
 //
 // A pack that is not in the catalog is still served, since a recovery may have lost its certificate after the shards went (read.go).
 package packing
@@ -29,6 +30,7 @@ import (
 	"iter"
 	"time"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/base/spans"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/core/retrieval"
@@ -59,6 +61,8 @@ type Host interface {
 	Lead() wire.Slot
 	// Signs reports whether the node has caught up, and can write.
 	Signs() bool
+	// Keys are those that have run on the node's disk.
+	Keys() []sig.PublicKey
 	// EnteredTo is the last slot of the packs that the node's index has.
 	EnteredTo() wire.Slot
 	// Entered reads the first of those that end past a slot. done runs as a later event, and gets none after a failure.
@@ -107,8 +111,8 @@ type Core struct {
 	shelving  map[wire.Pack]bool // the stripes whose files are being stored, mended or moved
 }
 
-// Start takes the packs of the host's index, and the slot through which the node held their stripes.
-func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], heldThrough wire.Slot) (*Core, error) {
+// Start takes the packs of the host's index, and the slots through which the node held their stripes, and its added ones.
+func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], heldThrough, addedThrough wire.Slot) (*Core, error) {
 	pace := cfg.Archiving.Packing
 	c := &Core{
 		cfg: cfg, host: host, metrics: newMetrics(cfg.Metrics),
@@ -120,7 +124,8 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 	}
 	c.group, c.position = cfg.Network.Position(cfg.Self.Index)
 	c.fetcher, c.turns.peers[c.position].zone = retrieval.NewNearbyFetcher(cfg, nearby{c}), cfg.Zone
-	if c.shelf = shelfOf(cfg); c.shelf.archive != nil {
+	c.shelf = shelfOf(cfg)
+	if c.shelf.keys = host.Keys(); c.shelf.archive != nil {
 		c.shelf.archive.failures = c.metrics.archiveFailures
 	}
 	if err := c.shelf.requireArchive(); err != nil {
@@ -130,6 +135,7 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 		c.catalog.add(o)
 		c.catalog.trim(o.Pack.Last)
 	}
+	c.beginAdding(addedThrough)
 	c.recallHeld(heldThrough)
 	return c, c.clearDrafts()
 }
@@ -178,6 +184,7 @@ func (c *Core) Receive(from wire.NodeID, m wire.Message) {
 func (c *Core) Tick() {
 	c.ticks++
 	c.catalog.trim(c.host.EnteredTo())
+	c.beginAdding(0)
 	c.askPacked()
 	c.reviewBlockAsks()
 	c.reviewLots()

@@ -198,11 +198,11 @@ func (q *request) code(position uint8) {
 	for i, s := range q.found {
 		if len(s.Data) == 0 {
 			q.answers[i] = wire.ShardAnswer{Cause: wire.StoragePacked, Shards: s.Invalid}
-		} else if position < s.Coding.Shards {
+		} else {
 			section := dispersal.Section{Chain: q.ask.Sections[i].Chain, Data: bytes.Clone(s.Data)}
 			stores := dispersal.Seal(&wire.BatchHeader{Coding: s.Coding}, []dispersal.Section{section})
 			var shards []wire.IndexedShard
-			if q.ask.Enough {
+			if q.ask.Enough || position >= s.Coding.Shards { // a seat that was added since has no shard of its own
 				for index := range s.Coding.Needed {
 					shards = append(shards, wire.IndexedShard{Index: index, Shard: stores[index].Shards[0]})
 				}

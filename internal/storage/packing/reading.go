@@ -55,7 +55,9 @@ func (s shelf) read(r *reading) error {
 			}
 			r.header = err != nil
 		case r.prover == nil:
-			r.prover, err = s.prover(p)
+			if r.prover, err = s.prover(p); err == nil && r.prover.MadeByAnother(s.keys...) {
+				r.prover, err = nil, errOfAnother
+			}
 		default:
 			r.brake.wait(0, rows*pack.ChunkBytes)
 			if _, err = s.chunks(p, r.prover, r.row, rows); err == nil {

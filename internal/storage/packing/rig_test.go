@@ -183,6 +183,7 @@ func (r *rig) save(count, bytes int) {
 		b := &batch{sections: []dispersal.Section{{Chain: 1, Data: make([]byte, bytes)}, {Chain: 2, Data: []byte(strings.Repeat("pay ", 50))}}}
 		_, _ = rand.NewChaCha8([32]byte{byte(len(r.batches))}).Read(b.sections[0].Data)
 		b.Header = wire.BatchHeader{Sequence: 0, Lane: wire.Lane{Nonce: uint64(len(r.batches))}, LastSlot: r.head + batchLife, Coding: r.Network.CodingFor(0)}
+		b.Header.StorageEpoch = r.Network.StorageEpoch()
 		stores := dispersal.Seal(&b.Header, b.sections)
 		b.root, r.batches = b.Header.Root(), append(r.batches, b)
 		for i, n := range r.nodes {

@@ -96,7 +96,7 @@ func (c *Core) startScrubbing() {
 	if c.turnRound(); s.looking || s.reading >= scrubsAtOnce || len(s.due)+len(s.audited)+len(c.unproven()) == 0 {
 		return
 	}
-	kept := c.catalog.striped(c.position).Without(h.lacking()...)
+	kept := c.kept().Without(h.lacking()...)
 	s.due, s.audited = spans.InAtLeast(2, s.due, kept), spans.InAtLeast(2, s.audited, kept)
 	for _, wanted := range []spans.Set[wire.Slot]{s.due, s.audited, spans.InAtLeast(2, c.unproven(), kept)} {
 		if wanted = wanted.Without(s.taken...); len(wanted) == 0 {

@@ -25,6 +25,8 @@ import (
 
 // A stripe's file is the wire.Pack, padded with zeros to headerBytes, then the stripe, and then its pack.Tree. The pack and the seat
 // settle every byte, so a name never gets other bytes, and a successor's file is the same as its predecessor's.
+//
+// An added stripe has a pack.AddedTree, whose signature a successor replaces. A late upload can put the old one back, which costs a repair.
 
 const (
 	// ShelfDir has the stripes, in a node's data and in its archive.
@@ -50,6 +52,7 @@ type shelf struct {
 	dir     string
 	archive *archive // or nil
 	stripe  uint8
+	keys    []sig.PublicKey // whose added stripes the node relies on
 	// archiveOnly passes over the disk.
 	archiveOnly bool
 }
@@ -66,7 +69,7 @@ func shelfOf(cfg node.Config) shelf {
 // CheckShelf reads a little of a pack's stripe, for a node that is not running. Its error wraps disklog.ErrHollow if that is lost.
 func CheckShelf(cfg node.Config, p *wire.Pack) error {
 	s := shelfOf(cfg)
-	if s.stripe >= p.Coding.Shards {
+	if pack.IsAdded(p, s.stripe) {
 		return nil
 	}
 	err := s.read(sampleOf(p, 0))
@@ -152,7 +155,7 @@ func (s shelf) put(d *draft, toArchive bool, brake brake) error {
 		defer file.Close()
 		stripe.rest = file
 	}
-	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(&d.trees[0])}
+	whole := &framed{headerOf(&d.pack), stripe, d.size, codec.Encode(d.tree)}
 	name, size := nameOf(&d.pack), headerBytes+d.size+int64(len(whole.tail))
 	content := io.NewSectionReader(braked{whole, brake}, 0, size)
 	if toArchive && s.isArchived(name) {
@@ -247,12 +250,20 @@ func (s shelf) probe(p *wire.Pack) error {
 // prover reads a file's tree, and checks all of it.
 func (s shelf) prover(p *wire.Pack) (*pack.Prover, error) {
 	const slack = 1 << 10 // for the lengths and the proof
-	data, err := s.get(nameOf(p), headerBytes+int64(pack.StripeBytes(p)), pack.Rows(p)*len(sig.Hash{})+slack)
+	var tree interface {
+		codec.Value
+		Of(*wire.Pack, uint8) bool
+		Prover() pack.Prover
+	} = new(pack.Tree)
+	trees := 1
+	if pack.IsAdded(p, s.stripe) {
+		tree, trees = new(pack.AddedTree), 1+int(p.Coding.Needed)
+	}
+	data, err := s.get(nameOf(p), headerBytes+int64(pack.StripeBytes(p)), trees*(pack.Rows(p)*len(sig.Hash{})+slack))
 	if err != nil {
 		return nil, err
 	}
-	var tree pack.Tree
-	if codec.Decode(data, &tree) != nil || !tree.Of(p, s.stripe) {
+	if codec.Decode(data, tree) != nil || !tree.Of(p, s.stripe) {
 		return nil, fmt.Errorf("%w: its tree is not that of the pack", errDamaged)
 	}
 	return new(tree.Prover()), nil
@@ -264,7 +275,7 @@ func (s shelf) chunks(p *wire.Pack, prover *pack.Prover, first, count int) (chun
 	for row := first; row < first+count && err == nil; row++ {
 		length := min(pack.ChunkLength(p, row), len(data))
 		var chunk pack.Checked
-		if chunk, err = pack.CheckChunk(p, pack.Address{Stripe: s.stripe, Row: row}, prover.Chunk(row, data[:length])); err != nil {
+		if chunk, err = prover.Check(p, pack.Address{Stripe: s.stripe, Row: row}, data[:length]); err != nil {
 			err = fmt.Errorf("%w: %w", errDamaged, err)
 		}
 		chunks, data = append(chunks, chunk), data[length:]

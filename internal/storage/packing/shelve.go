@@ -62,7 +62,11 @@ func (c *Core) shelve(p *wire.Pack, pace func() pace, fill func(*draft, func(err
 		inTheWay := disklog.AnswerOf(err) == disklog.Wrong || (disklog.AnswerOf(err) == disklog.Unavailable && c.held.of(p) == unreadable)
 		mayHide := inTheWay && !c.host.Tight()
 		c.host.ClaimArchive(func(allowed bool, err error) {
-			if err == nil && (!allowed || c.shelf.archive == nil) && pack.StripeBytes(p) > c.host.Spare() {
+			switch {
+			case err != nil || (allowed && c.shelf.archive != nil):
+			case pack.IsAdded(p, c.position) && (c.host.Tight() || pack.StripeBytes(p) > c.host.Spare()): // new history needs the rest
+				err = errTight
+			case pack.StripeBytes(p) > c.host.Spare():
 				err = errNoRoom
 			}
 			if err != nil {

@@ -13,7 +13,7 @@ const (
 	unchecked state = iota
 	// lost was found missing or wrong. The node tells its group so, and rebuilds it.
 	lost
-	// unreadable is refused again and again, while other files are not. The node rebuilds it, but it may well be whole, so nobody is told.
+	// unreadable is refused again and again, while other files are not, or is an added stripe of another key. The node rebuilds it, but it may well be whole, so nobody is told.
 	unreadable
 	// held has been read, and is relied on.
 	held

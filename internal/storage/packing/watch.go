@@ -82,7 +82,7 @@ func (c *Core) anyPackOf(slots spans.Set[wire.Slot], done func(*wire.Pack)) {
 func (c *Core) probe() {
 	w := &c.watch
 	w.probing = true
-	c.anyPackOf(c.catalog.striped(c.position).Without(c.held.lacking()...), func(p *wire.Pack) {
+	c.anyPackOf(c.kept().Without(c.held.lacking()...), func(p *wire.Pack) {
 		if p == nil {
 			w.probing, w.unanswered = false, 0
 			return

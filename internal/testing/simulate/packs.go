@@ -46,8 +46,8 @@ type packing struct {
 	archives bool
 	plot     plot
 	// lost has how far the eras that have ended were packed, on which their nodes go on relying.
-	lost  map[sig.Hash]map[uint8]wire.Slot
-	lacks map[wire.NodeID]spans.Set[wire.Slot] // what each storage node has last said
+	lost            map[sig.Hash]map[uint8]wire.Slot
+	lacks, holdings map[wire.NodeID]spans.Set[wire.Slot] // what each storage node has last said
 }
 
 // packedLog is what the checks need of the final log.
@@ -73,6 +73,7 @@ func (r *run) drawPacks() {
 		return
 	}
 	r.packs = &packing{run: r, archives: r.Chance(0.6), lost: map[sig.Hash]map[uint8]wire.Slot{}, lacks: map[wire.NodeID]spans.Set[wire.Slot]{}}
+	r.packs.holdings = map[wire.NodeID]spans.Set[wire.Slot]{}
 	r.packs.settings = node.Packing{RangeSlots: pick[wire.Slot](r, 8, 16, 32, 64), Patience: pick(r, time.Second, 2*time.Second)}
 	r.result.Setup += fmt.Sprintf(", packs of %d slots", r.packs.settings.RangeSlots)
 	if bytes := []uint64{0, 4 << 10, 16 << 10}[r.result.Seed%3]; bytes > 0 {
@@ -232,7 +233,7 @@ func hasStripe(m *machine, p *wire.Pack) bool {
 
 func (p *packing) noteLacks(id wire.NodeID, m *wire.PackOffers) {
 	if p != nil {
-		p.lacks[id] = slices.Clone(m.Lacks)
+		p.lacks[id], p.holdings[id] = slices.Clone(m.Lacks), slices.Clone(m.Holds)
 	}
 }
 
@@ -328,16 +329,31 @@ func (p *packing) catchUp() bool {
 	return p.await(p.unreadyNode)
 }
 
+// spreadsPast waits for the sound nodes of a grown group to hold all from before, unless the rules, liars or a disaster may keep them from it.
+func (p *packing) spreadsPast(group uint8, sound []*machine) bool {
+	nodes := p.registry.Group(group).Nodes
+	past := spans.Set[wire.Slot]{{Until: p.registry.SeatAdded(nodes[len(nodes)-1].Index)}}
+	if !p.registry.Rules().Since7() || hasDisasters(p.result.Seed) || p.log.packed.through[group] < past[0].Until {
+		return false
+	}
+	spread := p.RunUntil(packPatience, func() bool {
+		return !slices.ContainsFunc(sound, func(m *machine) bool { return len(past.Without(p.holdings[m.ID]...)) > 0 })
+	})
+	p.saw("path/a grown group's past")
+	p.holds(packsHeld, spread, "storage group %d has grown, and its past has not reached all of it", group)
+	return spread
+}
+
 // bearMargin cuts off as many storage nodes as history must bear, counting the faulty ones, and reads every saved batch back.
 func (p *packing) bearMargin() {
 	for group := range p.registry.GroupCount() {
 		members := p.registry.Group(group)
-		if members.Size() != p.registry.FirstSize(group) {
-			continue
-		}
 		sound := p.where(func(m *machine) bool {
 			return slices.Contains(members.Nodes, m.ID) && m.liar == nil && (m.loss == nil || !m.loss.rot)
 		})
+		if members.Size() != p.registry.FirstSize(group) && !p.spreadsPast(group, sound) {
+			continue
+		}
 		for _, m := range shuffled(p.run, sound)[:max(pack.Margin(members)-(members.Size()-len(sound)), 0)] {
 			m.Isolated = true
 		}

@@ -67,7 +67,9 @@ func (s *search) takeStock(ctx context.Context, overviews []*client.Overview, la
 				return !slices.Contains(lacking[name], id.Index)
 			})
 			readers, awaited := s.striped.Weigh(name.Slot, coding.Group, untold, slices.ContainsFunc(untold, s.isSilent))
-			if readers = slices.Concat(readers, s.readers[name]); awaited {
+			// Later seats never owe the batch, and so name no pack of it, though they may have stripes.
+			later := slices.DeleteFunc(slices.Clone(untold), func(id wire.NodeID) bool { return slices.Contains(nodes, id) })
+			if readers = slices.Concat(readers, s.readers[name], later); awaited || slices.ContainsFunc(later, s.isSilent) {
 				k.addAll(name, coding)
 				continue
 			} else if len(readers) > 0 {

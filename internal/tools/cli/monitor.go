@@ -135,7 +135,7 @@ func examine(v *health.Report, n *client.Network, ids []wire.NodeID, all []nodeM
 		if n.GroupCount() > 1 {
 			which = fmt.Sprintf("storage nodes of group %d", group)
 		}
-		if first := n.FirstSize(group); told && lacking > 0 && first < members.Size() {
+		if first := n.FirstSize(group); told && lacking > 0 && first < members.Size() && least < members.Size()-lacking {
 			advice := ""
 			if critical {
 				advice = ` See "RedundancyCritical" in the runbooks.`

@@ -94,6 +94,7 @@ func diagnose(n *client.Network, statuses []*client.Status, asked []wire.NodeID)
 	v.checkQuotas(n)
 	v.checkLinks(n, statuses, nodes.answering)
 	v.checkArchives(nodes)
+	v.checkPast(nodes)
 	v.Rules = rulesOf(n, statuses)
 	v.checkZones(n, PlacementOf(n, statuses), nodes)
 	return v

@@ -23,11 +23,12 @@ type standings struct {
 
 	answering, ready, archiveFault, archiveCrowded, backfilling map[string]bool
 	closed                                                      map[string]bool // gateways that take no submissions
-	unreadDays                                                  map[string]int  // the most that a gateway gives
+	holdsPast                                                   map[string]bool
+	unreadDays                                                  map[string]int // the most that a gateway gives
 }
 
 func standingsOf(n *client.Network, statuses []*client.Status) *standings {
-	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
+	all := &standings{n, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]int{}}
 	for i, s := range statuses {
 		if s == nil {
 			continue
@@ -41,6 +42,7 @@ func standingsOf(n *client.Network, statuses []*client.Status) *standings {
 			all.archiveFault[node.Name] = all.archiveFault[node.Name] || node.ArchiveFault
 			all.archiveCrowded[node.Name] = all.archiveCrowded[node.Name] || node.ArchiveCrowded
 			all.backfilling[node.Name] = all.backfilling[node.Name] || node.Backfilling
+			all.holdsPast[node.Name] = all.holdsPast[node.Name] || node.HoldsPast
 			all.unreadDays[node.Name] = max(all.unreadDays[node.Name], node.ArchiveUnreadDays)
 		}
 	}
@@ -80,7 +82,7 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 	spare := g.ready - needed
 	if len(causes) > 0 && members[0].Role == wire.RoleStorage {
 		group, _ := nodes.network.Position(members[0].Index)
-		spare = min(spare, spareForOldBatches(nodes.network, group, slices.Concat(silent, unready, byArchive, backfilling)))
+		spare = min(spare, spareForOldBatches(nodes.network, group, nodes.leastSize(group), slices.Concat(silent, unready, byArchive, backfilling)))
 	}
 	switch {
 	case g.ready < needed:
@@ -102,15 +104,15 @@ func (v *Report) count(nodes *standings, name string, members []wire.NodeID, nee
 }
 
 // spareForOldBatches is how many more of a storage group's nodes may fail, whichever they are, with the batches of each of its
-// earlier sizes still readable. Those lie only on the seats that it then had.
-func spareForOldBatches(n *client.Network, group uint8, failed []string) int {
+// earlier sizes from the least on still readable. Those lie only on the seats that it then had.
+func spareForOldBatches(n *client.Network, group uint8, least int, failed []string) int {
 	seats := n.Group(group).Nodes
 	spare, ready := len(seats), 0
 	for size := 1; size < len(seats); size++ {
 		if !slices.Contains(failed, n.Name(seats[size-1])) {
 			ready++
 		}
-		if size >= n.FirstSize(group) {
+		if size >= least {
 			spare = min(spare, ready-pack.Holders(size, n.GroupThresholds(size)))
 		}
 	}

@@ -65,7 +65,10 @@ func inGroup(n *wire.Network, group uint8) string {
 }
 
 // Duties lists all that a network has.
-func Duties(n *wire.Network) []Duty {
+func Duties(n *wire.Network) []Duty { return dutiesOf(n, n.FirstSize) }
+
+// dutiesOf is told the fewest seats on which some of each storage group's history lies.
+func dutiesOf(n *wire.Network, leastSize func(group uint8) int) []Duty {
 	duties := []Duty{Ordering(n)}
 	for group := range n.GroupCount() {
 		seats := n.Group(group).Nodes
@@ -73,7 +76,7 @@ func Duties(n *wire.Network) []Duty {
 			duties = append(duties, Saving(n, group, seats))
 		}
 		// A batch lies on the seats that there were at its time.
-		for size := n.FirstSize(group); size <= len(seats) && n.EverUsed(group); size++ {
+		for size := leastSize(group); size <= len(seats) && n.EverUsed(group); size++ {
 			duties = append(duties, Duty{
 				work: "the reading of saved batches" + inGroup(n, group), seats: seats[:size], needed: pack.Holders(size, n.GroupThresholds(size)),
 			})
@@ -182,7 +185,7 @@ func PlacementOf(n *client.Network, statuses []*client.Status) Placement {
 
 // checkZones says nothing of a network whose nodes name no zones.
 func (v *Report) checkZones(n *client.Network, p Placement, nodes *standings) {
-	planned, answering := p.Zones(Duties(n)...), nodes.answering
+	planned, answering := p.Zones(dutiesOf(n, nodes.leastSize)...), nodes.answering
 	if v.Zones = p.Zones(presentDuties(n, nodes)...); len(v.Zones) == 0 {
 		return
 	}
@@ -215,7 +218,7 @@ func (v *Report) checkZones(n *client.Network, p Placement, nodes *standings) {
 
 // presentDuties counts only on the nodes that are ready. A duty for which too few even answer has its own warning, so it is left as planned.
 func presentDuties(n *client.Network, nodes *standings) []Duty {
-	out, duties := map[wire.NodeID]bool{}, Duties(n)
+	out, duties := map[wire.NodeID]bool{}, dutiesOf(n, nodes.leastSize)
 	for _, id := range n.Nodes() {
 		out[id] = !nodes.ready[n.Name(id)] || nodes.closed[n.Name(id)]
 	}

@@ -2848,6 +2848,8 @@ type NodeStatus struct {
 	ArchiveUnreadDays uint32 `protobuf:"varint,8,opt,name=archive_unread_days,json=archiveUnreadDays,proto3" json:"archive_unread_days,omitempty"`
 	// The zone that it last named, if any.
 	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Its storage group has grown, and it has a stripe of all that was saved before.
+	HoldsPast bool `protobuf:"varint,10,opt,name=holds_past,json=holdsPast,proto3" json:"holds_past,omitempty"`
 	// The newest version of the rules that its program knows, or zero if it has not said.
 	NewestRules   uint32 `protobuf:"varint,15,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2945,6 +2947,13 @@ func (x *NodeStatus) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetHoldsPast() bool {
+	if x != nil {
+		return x.HoldsPast
+	}
+	return false
 }
 
 func (x *NodeStatus) GetNewestRules() uint32 {
@@ -4157,7 +4166,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"since_slot\x18\x01 \x01(\x04R\tsinceSlot\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x18\n" +
 	"\avisited\x18\x03 \x01(\x04R\avisited\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\x04R\x04left\"\xcb\x02\n" +
+	"\x04left\x18\x04 \x01(\x04R\x04left\"\xea\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -4168,7 +4177,10 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x0farchive_crowded\x18\x06 \x01(\bR\x0earchiveCrowded\x12 \n" +
 	"\vbackfilling\x18\a \x01(\bR\vbackfilling\x12.\n" +
 	"\x13archive_unread_days\x18\b \x01(\rR\x11archiveUnreadDays\x12\x12\n" +
-	"\x04zone\x18\t \x01(\tR\x04zone\x12!\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"holds_past\x18\n" +
+	" \x01(\bR\tholdsPast\x12!\n" +
 	"\fnewest_rules\x18\x0f \x01(\rR\vnewestRules\"\x94\x05\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
