@@ -205,6 +205,38 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 	})
 }
 
+// SignerList names the storage nodes that certified a batch whose own slot does not.
+//
+// Its definition:
+//
+//	type SignerList struct {
+//		Slot    Slot // of that block
+//		Group   uint8
+//		Root    Hash
+//		Signers []uint8 // ascending
+//	}
+type SignerList = wire.SignerList
+
+// SignerLists returns those of some blocks from a slot on, verified, and the last slot of those blocks. That is zero if the gateway has not
+// reached the first, or is of release 0.6.0.
+func (c *Client) SignerLists(ctx context.Context, from Slot) (lists []SignerList, through Slot, err error) {
+	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(from)}, SlotOnly: true, Blocks: true}
+	type page struct {
+		lists   []SignerList
+		through Slot
+	}
+	found, err := fetchVerified(ctx, c, req, &failover{patient: true}, func(reply *pb.FetchResponse) (p page, err error) {
+		var blocks wire.History
+		if len(reply.GetBlocks()) == 0 {
+			return p, nil
+		} else if err = wire.DecodeUntrusted(reply.GetBlocks(), &blocks); err == nil {
+			p.lists, p.through, err = blocks.SignerLists(c.network, from)
+		}
+		return p, err
+	})
+	return found.lists, found.through, err
+}
+
 // ProveBatch has every section of a batch in a verified overview rebuilt from storage, and codes it again to check
 // it. It returns how many are proven to be invalid, which executors take for empty. Every storage node reads its shards, and mends them if need be.
 func (c *Client) ProveBatch(ctx context.Context, o *Overview, batch int) (invalid int, _ error) {

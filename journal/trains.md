@@ -40,8 +40,7 @@ an old disk then looked as if it had only missed batches. The choices were:
 - **Only a coming leader checks the signatures,** once the batch is final. A voter with the same certificate checks nothing. No block waits for a list.
 - **Storage reads the blocks,** and only when it lacks a hinted batch that it may have signed for. A leaf of its own would have changed the tree's size under installed clients. A second level in the body's digest would have needed a new message.
 
-The guard on replacements and the audit do not read the lists yet. The guard counts every node as a signer of a hinted batch, which can only make it refuse. The audit takes the sequencers' word for such a batch,
-and the audit of 0.5.0 rejects it.
+The guard on replacements and the audit [read the lists too](bugs/audit-passes-unlisted-signers.md). The audit of 0.5.0 rejects a hinted batch.
 
 ## Why it is safe
 
@@ -138,7 +137,6 @@ have chosen every next leader, so only a spoilt view counts, and the pauses afte
 ## What remains
 
 - The peak: win back the processor time, and remove the client's wait for two gateways.
-- The guard on replacements and the audit could read the lists of signers.
 - `consensus` is not split into packages. The waits of 3/8, the thresholds for spare time and the doubt's times are first choices, and have not won paired runs.
 - Of 500 new seeds, 91000180 broke `drops_abort_nothing`: with links of 40 ms and dropped blocks, a bundle was withdrawn as overdue. It is not traced.
 - Seed 1000007123 once left a bundle without an answer for 20 s. A lying gateway had ordered it with a spoilt leg for a chain that lies and lags for good, so gateways shed each resend until its expiry.

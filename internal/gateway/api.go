@@ -40,6 +40,7 @@ type (
 	ReadRequest    = query.ReadRequest
 	ReadReply      = query.ReadReply
 	LookupReply    = query.LookupReply
+	Blocks         = query.Blocks
 	FetchReply     = query.FetchReply
 	MoreReply      = query.MoreReply
 	Section        = query.Section

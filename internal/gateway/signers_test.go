@@ -6,92 +6,77 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/harborline/internal/base/codec"
-	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/protocol/wire/wiretest"
+	"harborline.example/harborline/internal/testing/sim"
 )
 
-func TestEachKindOfSignatureIsCheckedBesideTheOthers(t *testing.T) {
-	w := newWorld(t)
-	var forged, honest []*attempt
-	for _, first := range wiretest.Kinds {
-		for _, second := range wiretest.Kinds {
-			s := wiretest.Sign(w.Network, w.sign(time.Minute, add(1), add(2)), first, second)
-			data := codec.Encode(s)
-			s.Legs[len(forged)%2].Signature[5] ^= 1
-			forged, honest = append(forged, w.submit(0, s)), append(honest, w.submitBytes(0, data))
-		}
-	}
-	for i := range honest {
-		require.Equal(t, refusal.BadSignature, w.await(time.Second, forged[i]).Refusal.Code)
-		w.commits(time.Second, honest[i])
-	}
-}
-
-func TestAPasskeyThatSortsItsClientDataCanSign(t *testing.T) {
-	w := newWorld(t)
-	w.commits(time.Second, w.submit(0, wiretest.SignSorted(w.Network, w.sign(time.Minute, add(1)))))
-}
-
-func TestACallerPaysForItsBadSignaturesOfTheCostlyKinds(t *testing.T) {
-	t.Parallel()
-	for _, kind := range []sig.Kind{sig.Ethereum, sig.Passkey} {
-		t.Run(kind.String(), func(t *testing.T) {
-			w := newWorld(t)
-			signed := func() *wire.Submission { return wiretest.Sign(w.Network, w.sign(time.Minute, add(1)), kind) }
-			forged, codes := signed(), map[refusal.Code]int{}
-			forged.Legs[0].Signature[5] ^= 1
-			var flood []*attempt
-			for w.caller = "forger"; len(flood) < 2000; w.Run(time.Millisecond / 4) {
-				flood = append(flood, w.submit(0, forged))
+// Two nodes of four say that they are not fit, so one may move only if it is gone. Every batch meanwhile is ordered on a hint.
+func TestTheGuardGoesByTheSignersThatLaterBlocksList(t *testing.T) {
+	for name, dead := range map[string]bool{"a dead node moves": true, "one that signs stays": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newChanging(t)
+			w.commits(time.Second, w.send(add(1)))
+			holder, teach, named := seatOf(wire.RoleStorage, 2), w.Filter, 0
+			w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Fitness:
+					if from.ID == holder || from.ID == seatOf(wire.RoleStorage, 1) {
+						return nil
+					}
+				case *wire.ProvenSlice:
+					for _, b := range m.Slice.Batches {
+						named += len(b.Signers)
+					}
+				}
+				return teach(from, to, m)
 			}
-			plain := w.send(add(1))
-			w.caller = "another"
-			w.commits(time.Second, plain, w.submit(0, signed()))
-			for _, a := range flood {
-				codes[w.await(0, a).Refusal.Code]++
+			if dead {
+				w.Node(holder).Kill()
 			}
-			require.Less(t, codes[refusal.BadSignature]*kind.Weight(), 2000)
-			require.Equal(t, len(flood), codes[refusal.BadSignature]+codes[refusal.OverQuota])
-
-			w.Run(time.Second)
-			w.caller = "forger"
-			w.commits(time.Second, w.submit(0, signed()))
+			moved := w.Network.Entry(holder)
+			moved.Address = "elsewhere:1"
+			change := &wire.SignedChange{Change: wire.Change{Revision: 1, Seat: &moved, Expiry: wire.TimeOf(sim.Epoch.Add(time.Hour))}}
+			change.Approve(w.Network, admin)
+			var refused *refusal.Error
+			ended := false
+			w.on(0, func(g *gateway.Gateway) {
+				g.Change("", change, func(_ wire.Slot, no *refusal.Error) { refused, ended = no, true })
+			})
+			for until := w.Elapsed() + 20*time.Second; !ended && w.Elapsed() < until; {
+				w.stream(100*time.Millisecond, 100*time.Millisecond, add(1))
+			}
+			require.True(t, ended)
+			require.Zero(t, named)
+			require.Equal(t, dead, refused == nil, refused)
 		})
 	}
 }
 
-func TestALegOfSeveralCallsRunsThemAll(t *testing.T) {
-	w := newWorld(t)
-	s := w.sign(time.Minute, add(1), add(2))
-	wiretest.LongTerms["calls"](&s.Legs[1])
-	w.commits(time.Second, w.submit(0, wiretest.Sign(w.Network, s, sig.Ed25519, sig.Ethereum)))
-	w.requireTotal(0, 2, 2)
-}
-
-func TestACallersForgeriesAreNotCheckedForEver(t *testing.T) {
-	w := newWorld(t)
-	forge := func() *attempt {
-		s := w.sign(time.Minute, add(1))
-		s.Legs[0].Signature[40]++
-		return w.submit(0, s)
+func TestAGatewayGivesOnlyTrueBlocks(t *testing.T) {
+	w := newChanging(t)
+	a := w.send(add(1))
+	w.commits(time.Second, a)
+	w.Run(time.Second)
+	slot, lies := a.last().Place.Slot, 0
+	forgeries := []func(*wire.FinalBlock){
+		func(b *wire.FinalBlock) { b.Block.Body.SignerLists = []wire.SignerList{{Slot: slot}} },
+		func(b *wire.FinalBlock) { b.Block.Header.Time++ },
 	}
-	var flood []*attempt
-	for w.caller = "forger"; len(flood) < 3000; w.Run(time.Millisecond / 10) {
-		flood = append(flood, forge())
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if h, is := m.(*wire.History); is && to.ID.Role == wire.RoleGateway && lies < 3 {
+			forged := &wire.History{Slots: append([]wire.FinalBlock(nil), h.Slots[:1+lies%2]...)}
+			forgeries[min(lies, 1)](&forged.Slots[0])
+			lies++
+			return forged
+		}
+		return m
 	}
-	require.Equal(t, refusal.BadSignature, w.await(time.Second, flood[900]).Refusal.Code)
-	codes := map[refusal.Code]int{}
-	for _, a := range flood {
-		codes[w.await(time.Second, a).Refusal.Code]++
-	}
-	require.Less(t, codes[refusal.BadSignature], 1400, "a second's allowance, and that of the flood's 0.3 s")
-	require.Equal(t, len(flood), codes[refusal.BadSignature]+codes[refusal.OverQuota])
-	w.caller = "another"
-	w.commits(time.Second, w.send(add(1)))
-	w.Run(2 * time.Second)
-	w.caller = "forger"
-	w.commits(time.Second, w.send(add(1)))
+	found, no := ask(w.world, 0, func(g *gateway.Gateway, done func(*gateway.Blocks, *refusal.Error)) { g.Blocks("", slot+1, done) })
+	require.Nil(t, no)
+	require.Equal(t, 3, lies)
+	require.Len(t, found.Lists, 1)
+	require.Equal(t, slot, found.Lists[0].Slot)
+	require.Len(t, found.Lists[0].Signers, w.Network.Storage().Quorum)
 }

@@ -8,9 +8,10 @@ import (
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
-// servePacking handles what storage nodes need to make packs: the blocks, and the order of their certificates.
+// servePacking handles what storage nodes need to make packs: the blocks, and the order of their certificates. A gateway may read
+// blocks too, for their lists of signers.
 func (s *sequencer) servePacking(from wire.NodeID, m wire.Message) {
-	if from.Role != wire.RoleStorage {
+	if _, reads := m.(*wire.AskHistory); from.Role != wire.RoleStorage && (!reads || from.Role != wire.RoleGateway) {
 		return
 	}
 	switch m := m.(type) {

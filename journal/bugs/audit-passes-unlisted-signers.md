@@ -1,14 +1,18 @@
-# `audit` passes a batch whose signers it has not seen
+# `audit` and the guard on replacements did not read the signers that later blocks list
 
-**Found by** reading the audit. It is still open.
+**Found by** reading the audit and the guard.
 
-**How it shows.** From version 6 of the rules, a batch that was proposed on a hint has no signers in its slot. The audit passed it like any other, and said nothing. It does rebuild the batch's data.
+**How it showed.** From version 6 of the rules, a batch that was proposed on a hint has no signers in its slot. The audit passed it, and only counted it. The guard counted every node as its signer, so a dead node
+never counted as gone while work went on, and its move needed a quorum of fit nodes where fewer should do.
 
-**Cause.** The signers come in a later block's body. An audit works through gateways, which have only slices.
+**Cause.** The signers come in a later block's body. Both work through gateways, which had only slices.
 
-**What was done.** The report counts such batches, as `batches_without_signers`, and the command says what they rest on. That makes the answer true, and does not add the check.
+**Fix.** A gateway can ask the sequencers for blocks, and `Fetch` passes them on. One proof covers an answer, since each block names its parent. Checking each would have let any caller spend 2,000 signatures' time.
+The audit reads on from each hinted batch until it finds the list, and holds that to the quorum. The guard reads the blocks while its change waits.
 
-**What a fix needs.** Sequencers would have to serve bodies to strangers, or gateways to relay them. That is a new message and a new load to bound. Even then some batches would have no list, since no rule demands one: a crash of all sequencers may take the certificate with it.
-And a list has no signatures, so the check would still rest on the quorum that finalized it, as the batch's own slot does.
+**What no fix can give.** No rule demands a list, since a crash of all sequencers may take the certificate with it. The audit still counts such batches, as it does when a gateway or the sequencers give no blocks.
+The guard counts every node as a signer until it has read one list.
 
-**Tests.** `TestAnAuditCountsTheBatchesWhoseSignersItHasNotSeen` in `tools/audit`. `TestAnAuditChecksTheSignersOfEveryBatch` is expected to fail.
+**Cost.** An audit also reads the blocks. A gateway reads up to 32 answers of 256 KiB at once for its callers.
+
+**Tests.** `TestAnAuditChecksTheSignersOfEveryBatch`, `TestTheGuardGoesByTheSignersThatLaterBlocksList` and `TestAGatewayGivesOnlyTrueBlocks`.

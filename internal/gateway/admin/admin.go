@@ -11,6 +11,7 @@ import (
 	"harborline.example/harborline/internal/base/timing"
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway/ask"
+	"harborline.example/harborline/internal/gateway/query"
 	"harborline.example/harborline/internal/gateway/view"
 	"harborline.example/harborline/internal/protocol/refusal"
 	"harborline.example/harborline/internal/protocol/wire"
@@ -23,7 +24,7 @@ var errOverloaded = refusal.New(refusal.Overloaded, "the gateway has all the wor
 type Service struct {
 	cfg     node.Config
 	view    *view.View
-	barrier func(done func(passed bool))
+	log     *query.Service
 	refused func(*refusal.Error)
 	waiting func(callers float64)
 
@@ -32,18 +33,19 @@ type Service struct {
 	roots   *ask.Table[uint64, *rootsQuery]
 	probe   probe
 	signed  map[uint8]wire.Slot // the last that ordered a batch with each storage seat's receipt
+	hinted  map[uint8]wire.Slot // by storage group: the last that ordered a batch without naming its signers
 
 	changers, rootsCallers *ask.Budget[string]
 	rootsLines             map[rootsCaller][]*rootsQuery // oldest first
 }
 
-// New returns a service. inFlight counts the gateway's open submissions, barrier is that of package query, and refused is
-// told of each refusal.
+// New returns a service. inFlight counts the gateway's open submissions, and refused is told of each refusal.
 func New(
-	cfg node.Config, v *view.View, inFlight func() int, barrier func(func(passed bool)), refused func(*refusal.Error),
+	cfg node.Config, v *view.View, inFlight func() int, log *query.Service, refused func(*refusal.Error),
 ) *Service {
 	s := &Service{
-		cfg: cfg, view: v, barrier: barrier, refused: refused, request: cfg.Rand().Uint64() >> 1, signed: map[uint8]wire.Slot{},
+		cfg: cfg, view: v, log: log, refused: refused, request: cfg.Rand().Uint64() >> 1,
+		signed: map[uint8]wire.Slot{}, hinted: map[uint8]wire.Slot{},
 		changers: ask.NewBudget[string](maxChanges), rootsCallers: ask.NewBudget[string](maxRootsCallers),
 		rootsLines: map[rootsCaller][]*rootsQuery{},
 	}
@@ -95,10 +97,8 @@ func (s *Service) Observe(p *wire.ProvenSlice) {
 		for _, position := range batch.Signers {
 			s.signed[nodes[position].Index] = p.Header.Slot
 		}
-		if len(batch.Signers) == 0 { // it was proposed on a hint, and any of them may have signed
-			for _, id := range nodes {
-				s.signed[id.Index] = p.Header.Slot
-			}
+		if len(batch.Signers) == 0 {
+			s.hinted[batch.Header.Coding.Group] = p.Header.Slot
 		}
 	}
 }

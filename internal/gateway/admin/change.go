@@ -55,7 +55,7 @@ func (s *Service) Change(caller string, signed *wire.SignedChange, done func(wir
 // by an old registry, take nodes that are as far behind for fit, and take all others for down.
 func (s *Service) whenCurrent(request uint64, c *change, next func()) {
 	c.barred = true
-	s.barrier(func(passed bool) {
+	s.log.Barrier(func(passed bool) {
 		switch {
 		case s.changes.Get(request) == nil:
 		case passed:
@@ -71,7 +71,7 @@ func (s *Service) beginChecks(request uint64, c *change) {
 	question := wire.AskFitness{Request: request, Slot: s.view.Header.Slot}
 	if seat := c.Change.Seat; seat != nil {
 		poll := fitness.NewPoll(s.cfg, seat.ID(), question)
-		c.fitness = &seatFitness{cfg: s.cfg, seat: seat, poll: poll, asked: question.Slot, signed: s.signed}
+		c.fitness = &seatFitness{Service: s, seat: seat, poll: poll, asked: question.Slot, read: question.Slot}
 	} else if groups := c.Change.Groups; groups != nil {
 		c.fitness = fitness.NewGroupPoll(s.cfg, groups.Use, question)
 	}

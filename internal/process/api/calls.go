@@ -164,6 +164,20 @@ func (s *service) Read(ctx context.Context, req *pb.ReadRequest) (*pb.ReadRespon
 	return shown, nil
 }
 
+func (s *service) fetchBlocks(ctx context.Context, from wire.Slot) (*pb.FetchResponse, error) {
+	found, err := await(ctx, s, func(done func(*gateway.Blocks, *refusal.Error)) gateway.Cancel {
+		return s.core.Blocks(nameOf(ctx), from, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	shown := &pb.FetchResponse{FinalHeader: s.core.FinalHeader()}
+	if found != nil {
+		shown.Blocks = codec.Encode(found.History)
+	}
+	return shown, nil
+}
+
 func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchResponse, error) {
 	place, r := parsePlace(req.GetPlace())
 	var id wire.ID
@@ -185,6 +199,8 @@ func (s *service) Fetch(ctx context.Context, req *pb.FetchRequest) (*pb.FetchRes
 	}
 	if r != nil {
 		return nil, s.confirm(ctx, r, same)
+	} else if req.GetSlotOnly() && req.GetBlocks() {
+		return s.fetchBlocks(ctx, place.Slot)
 	}
 	reply, err := await(ctx, s, func(done func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel {
 		if req.GetSlotOnly() {

@@ -49,6 +49,7 @@ type core interface {
 	Ending(any, *wire.Header, func(*gateway.Update, *refusal.Error)) gateway.Cancel
 	Slices(string, wire.ChainID, wire.Slot, func(*wire.FoundSlices, *refusal.Error)) gateway.Cancel
 	Read(gateway.ReadRequest, func(*gateway.ReadReply, *refusal.Error)) gateway.Cancel
+	Blocks(string, wire.Slot, func(*gateway.Blocks, *refusal.Error)) gateway.Cancel
 	FetchSlot(string, wire.Slot, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	Fetch(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel
 	FetchEveryShard(string, wire.Place, []wire.ChainID, func(*gateway.FetchReply, *refusal.Error)) gateway.Cancel

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -32,6 +31,7 @@ type Source interface {
 	Network() *wire.Network
 	Overview(ctx context.Context, slot wire.Slot) (*client.Overview, error)
 	ProveBatch(ctx context.Context, o *client.Overview, batch int) (invalid int, err error)
+	SignerLists(ctx context.Context, from wire.Slot) (_ []wire.SignerList, through wire.Slot, _ error)
 }
 
 // Kind says what is wrong.
@@ -64,7 +64,7 @@ type Report struct {
 	Bytes           uint64    `json:"bytes"`
 	InvalidSections uint64    `json:"invalid_sections"`
 	GivenUp         uint64    `json:"given_up_batches"`
-	// Unlisted are those of Batches whose slots list no signers. Later blocks may, but gateways do not have those lists.
+	// Unlisted are those of Batches for which no list of signers was found, in their slots or in later ones.
 	Unlisted uint64    `json:"batches_without_signers"`
 	Problems []Problem `json:"problems"`
 }
@@ -76,11 +76,12 @@ type Audit struct {
 
 	mu     sync.Mutex
 	report Report
+	hinted map[wire.LostBatch]hinted // of the window
 }
 
 // New prepares an audit of the slots from one through another.
 func New(source Source, from, to wire.Slot) *Audit {
-	return &Audit{source: source, report: Report{From: from, To: to, Through: from - 1, Problems: []Problem{}}}
+	return &Audit{source: source, hinted: map[wire.LostBatch]hinted{}, report: Report{From: from, To: to, Through: from - 1, Problems: []Problem{}}}
 }
 
 // Report may be called at any time.
@@ -110,6 +111,7 @@ func (a *Audit) Run(ctx context.Context, parallel int) {
 			})
 		}
 		_ = group.Wait()
+		a.checkLists(ctx)
 		for _, h := range headers {
 			if h != nil && previous != nil && h.Parent != previous.Hash() {
 				a.note(ctx, h.Slot, nil, unproven{errors.New("it is final, but does not follow the slot before it")})
@@ -143,6 +145,7 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 					r.InvalidSections+uint64(invalid)
 				if len(b.Signers) == 0 {
 					r.Unlisted++
+					a.hinted[wire.LostBatch{Slot: slot, Root: b.Root}] = hinted{i, b.Header.Coding}
 				}
 			})
 		}
@@ -153,11 +156,10 @@ func (a *Audit) checkSlot(ctx context.Context, slot wire.Slot) *wire.BlockHeader
 
 type unproven struct{ error }
 
-// checkCertificate takes the word of the sequencers' quorum for a batch that was proposed on a hint, and so lists no signers.
+// checkCertificate leaves the signers of a batch that was proposed on a hint to checkLists.
 func checkCertificate(n *wire.Network, slot wire.Slot, b *wire.OrderedBatch) error {
-	quorum := n.GroupThresholds(int(b.Header.Coding.Shards)).Quorum
-	if signers := len(slices.Compact(slices.Sorted(slices.Values(b.Signers)))); signers < quorum && (signers > 0 || !n.RulesAt(slot).Since6()) {
-		return unproven{fmt.Errorf("its certificate has %d storage nodes, and needs %d", signers, quorum)}
+	if err := checkSigners(n, b.Header.Coding, b.Signers); err != nil && (len(b.Signers) > 0 || !n.RulesAt(slot).Since6()) {
+		return err
 	}
 	if b.Header.Root() != b.Root {
 		return unproven{errors.New("its header is not the one that was certified")}

@@ -2,14 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -17,6 +15,8 @@ import (
 type log struct {
 	slots  []client.Overview
 	errors map[wire.Slot]error
+	lists  map[wire.Slot][]wire.SignerList // by the slot whose block has them
+	read   int                             // blocks
 }
 
 func newLog(slots int) *log {
@@ -39,6 +39,14 @@ func (l *log) Overview(_ context.Context, slot wire.Slot) (*client.Overview, err
 
 func (l *log) ProveBatch(_ context.Context, o *client.Overview, _ int) (int, error) {
 	return 0, l.errors[o.Header.Slot]
+}
+
+func (l *log) SignerLists(_ context.Context, from wire.Slot) ([]wire.SignerList, wire.Slot, error) {
+	if int(from) >= len(l.slots) {
+		return nil, 0, nil
+	}
+	l.read++
+	return l.lists[from], from, nil
 }
 
 func (l *log) audit(ctx context.Context) Report {
@@ -85,30 +93,40 @@ func TestACertificateNeedsTheNetworksOwnQuorum(t *testing.T) {
 	require.ErrorContains(t, checkCertificate(sim.NewNetwork(sim.FullShape), 1, b), "needs 9")
 }
 
-// hinted is a log under the newest rules.
-type hinted struct{ *log }
+// newest is a log under the newest rules.
+type newest struct{ *log }
 
-func (hinted) Network() *wire.Network {
+func (newest) Network() *wire.Network {
 	return network.Amended(wire.Amendment{Slot: 1, Change: wire.SwitchTo(wire.NewestRules)})
 }
 
-func auditOfAHintedBatch(t *testing.T) Report {
-	l := newLog(3)
-	l.slots[2].Slice.Batches[0].Signers = nil
-	a := New(hinted{l}, 1, 3)
+// auditOfAHintedBatch has one in slot 2, and ends there. Slot 5 lists its signers, unless there are none.
+func auditOfAHintedBatch(t *testing.T, signers ...uint8) (Report, *log) {
+	l := newLog(3 * int(network.Params.BatchLife))
+	b := &l.slots[2].Slice.Batches[0]
+	if b.Signers = nil; signers != nil {
+		l.lists = map[wire.Slot][]wire.SignerList{5: {{Slot: 2, Root: b.Root, Signers: signers}}}
+	}
+	a := New(newest{l}, 1, 2)
 	a.Run(t.Context(), 1)
-	require.EqualValues(t, 3, a.Report().Batches)
-	return a.Report()
+	require.EqualValues(t, 2, a.Report().Batches)
+	return a.Report(), l
 }
 
 func TestAnAuditCountsTheBatchesWhoseSignersItHasNotSeen(t *testing.T) {
-	require.EqualValues(t, 1, auditOfAHintedBatch(t).Unlisted)
+	r, l := auditOfAHintedBatch(t)
+	require.EqualValues(t, 1, r.Unlisted)
+	require.EqualValues(t, network.Params.BatchLife, l.read)
 }
 
 func TestAnAuditChecksTheSignersOfEveryBatch(t *testing.T) {
-	var broken error
-	if r := auditOfAHintedBatch(t); r.Sound && r.Unlisted > 0 {
-		broken = errors.New("a batch has passed, though no list of its signers was read")
+	r, l := auditOfAHintedBatch(t, 0, 1, 3)
+	require.True(t, r.Sound)
+	require.Zero(t, r.Unlisted)
+	require.Equal(t, 3, l.read)
+	for _, tooFew := range [][]uint8{{0, 1}, {0, 1, 1}, {0, 1, 4}} {
+		r, _ = auditOfAHintedBatch(t, tooFew...)
+		require.False(t, r.Sound)
+		require.Equal(t, []Problem{{Unproven, 2, new(0), "its certificate has 2 storage nodes, and needs 3"}}, r.Problems)
 	}
-	knownbug.Shows(t, broken)
 }

@@ -123,7 +123,7 @@ func writeAudit(w io.Writer, r auditView) {
 	}
 	fmt.Fprintf(w, "Verified %d slots, and rebuilt %d batches (%.1f MB).\n", r.Slots, r.Batches, float64(r.Bytes)/1e6)
 	if r.Unlisted > 0 {
-		fmt.Fprintf(w, "%d of those were ordered without a list of signers, so their certificates rest on the sequencers' votes.\n", r.Unlisted)
+		fmt.Fprintf(w, "No list of signers was found for %d of those, so their certificates rest on the sequencers' votes.\n", r.Unlisted)
 	}
 	if r.GivenUp > 0 {
 		fmt.Fprintf(w, "%d batches were given up by the admins, and were not looked for.\n", r.GivenUp)

@@ -2046,7 +2046,9 @@ type FetchRequest struct {
 	// Up to 127 further places, in the log's order, at which the one chain that is named has a section.
 	More []*Place `protobuf:"bytes,5,rep,name=more,proto3" json:"more,omitempty"`
 	// Have all storage nodes read their shards at the first place, so that each finds and mends rot in its own.
-	EveryShard    bool `protobuf:"varint,6,opt,name=every_shard,json=everyShard,proto3" json:"every_shard,omitempty"`
+	EveryShard bool `protobuf:"varint,6,opt,name=every_shard,json=everyShard,proto3" json:"every_shard,omitempty"`
+	// With slot_only, return some blocks from the place's slot on in place of its overview. Their bodies list the signers of earlier batches.
+	Blocks        bool `protobuf:"varint,7,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,6 +2125,13 @@ func (x *FetchRequest) GetEveryShard() bool {
 	return false
 }
 
+func (x *FetchRequest) GetBlocks() bool {
+	if x != nil {
+		return x.Blocks
+	}
+	return false
+}
+
 type Section struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -2194,6 +2203,8 @@ type FetchResponse struct {
 	Submission []byte `protobuf:"bytes,3,opt,name=submission,proto3" json:"submission,omitempty"`
 	// The sections at the first places of `more`: as many as fit in 64 KiB and in four pages of Slices, by which they are verified.
 	More []*Section `protobuf:"bytes,4,rep,name=more,proto3" json:"more,omitempty"`
+	// Canonical, if blocks were asked for. Empty if the gateway has not reached the slot.
+	Blocks []byte `protobuf:"bytes,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// Canonical: the gateway's newest final header, which shows that no recovery has lost the slot since.
 	FinalHeader   []byte `protobuf:"bytes,14,opt,name=final_header,json=finalHeader,proto3" json:"final_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2254,6 +2265,13 @@ func (x *FetchResponse) GetSubmission() []byte {
 func (x *FetchResponse) GetMore() []*Section {
 	if x != nil {
 		return x.More
+	}
+	return nil
+}
+
+func (x *FetchResponse) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
 	}
 	return nil
 }
@@ -4106,7 +4124,7 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\x04R\x04slot\x12%\n" +
 	"\x0esigned_listing\x18\x05 \x01(\fR\rsignedListing\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12!\n" +
-	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xca\x01\n" +
+	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"\xe2\x01\n" +
 	"\fFetchRequest\x12*\n" +
 	"\x05place\x18\x01 \x01(\v2\x14.harborline.v1.PlaceR\x05place\x12\x16\n" +
 	"\x06chains\x18\x02 \x03(\tR\x06chains\x12\x0e\n" +
@@ -4114,18 +4132,20 @@ const file_harborline_v1_gateway_proto_rawDesc = "" +
 	"\tslot_only\x18\x04 \x01(\bR\bslotOnly\x12(\n" +
 	"\x04more\x18\x05 \x03(\v2\x14.harborline.v1.PlaceR\x04more\x12\x1f\n" +
 	"\vevery_shard\x18\x06 \x01(\bR\n" +
-	"everyShard\"X\n" +
+	"everyShard\x12\x16\n" +
+	"\x06blocks\x18\a \x01(\bR\x06blocks\"X\n" +
 	"\aSection\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\xd5\x01\n" +
+	"\rinvalid_proof\x18\x03 \x01(\fR\finvalidProof\"\xed\x01\n" +
 	"\rFetchResponse\x12!\n" +
 	"\fproven_slice\x18\x01 \x01(\fR\vprovenSlice\x122\n" +
 	"\bsections\x18\x02 \x03(\v2\x16.harborline.v1.SectionR\bsections\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x03 \x01(\fR\n" +
 	"submission\x12*\n" +
-	"\x04more\x18\x04 \x03(\v2\x16.harborline.v1.SectionR\x04more\x12!\n" +
+	"\x04more\x18\x04 \x03(\v2\x16.harborline.v1.SectionR\x04more\x12\x16\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\x12!\n" +
 	"\ffinal_header\x18\x0e \x01(\fR\vfinalHeader\"9\n" +
 	"\rSlicesRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x12\n" +
