@@ -38,7 +38,7 @@ A group's margin rises by at most one with each seat, so a pack that bore the ma
 - **The guard refuses more.** An added seat may have the last stripes of the past, so its replacement now counts every earlier size, until enough nodes hold the past.
 - **An audit** of earlier batches also has each added node read them.
 
-Nothing changes for a group that never grew, but that nodes without an archive now also list the keys that have run on their disk.
+Nothing changes for a group that never grew.
 
 ## What it leaves
 

@@ -23,6 +23,10 @@ func (k *ownKeys) Code(c *codec.Coder) {
 
 // recallKeys does without a file that cannot be read or written, since the other nodes can supply those batches.
 func (n *Node) recallKeys() {
+	if n.cfg.Archiving.Archive == nil && n.seatAdded() == 0 { // only an added seat has signed files on its disk
+		n.keys = ownKeys{n.cfg.Key.Public()}
+		return
+	}
 	path := n.cfg.FS.PathJoin(n.cfg.Dir, keysFile)
 	if data, err := disklog.ReadFile(n.cfg.FS, path); err != nil || codec.Decode(data, &n.keys) != nil {
 		n.keys = nil
