@@ -42,6 +42,7 @@ import "embed"
 //go:embed internal/base/textfile/*[^t].go
 //go:embed internal/base/timing/*[^t].go internal/base/timing/*[^s]t.go
 //go:embed internal/base/tomlfile/*[^t].go
+//go:embed internal/base/unzstd/*[^t].go
 //go:embed internal/core/disklog/*[^t].go internal/core/disklog/*[^s]t.go
 //go:embed internal/core/fitness/*[^t].go internal/core/fitness/*[^s]t.go
 //go:embed internal/core/follower/*[^t].go internal/core/follower/*[^s]t.go

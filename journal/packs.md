@@ -52,8 +52,8 @@ every version ever used must stay in the program, and nothing promises the same 
 compare the root, follow the blocks' hashes to their own log, and code each section again. That only decompresses, and the decoding is fixed by RFC 8878.
 It also settles who chooses an invalid section's proof, and which quorum's votes a block has. A test verifies packs from three compressors, with three roots.
 
-Two risks remain. A lying builder can skip compression, or end a frame after every record, but no frame may be longer than its records. It could also craft a frame outside the standard that today's decoder
-takes and a later one refuses. The bytes would still be there for the older decoder, but read the library's changes for that before an upgrade. `testdata/format-1.pack` guards only honest frames.
+A lying builder can skip compression, or end a frame after every record, but no frame may be longer than its records. It could also craft a frame that today's library
+takes and a later one refuses, which [a decoder of our own](bugs/a-lying-builders-frames.md) has since ruled out.
 
 ## The format's figures
 

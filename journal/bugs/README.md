@@ -15,6 +15,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A flag's list lost all lines but the first](a-list-loses-its-later-lines.md)
 - [A locked archive kept a stripe rotten](a-locked-archive-kept-a-stripe-rotten.md)
 - [A lowered quota spared the batches that were sealed in its own slot](a-lowered-quota-spared-its-own-slot.md)
+- [A lying builder could craft a frame that a later decoder refuses, or an index that fills memory](a-lying-builders-frames.md)
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [During a migration, a sound bundle was called `malformed`](a-migration-makes-a-bundle-malformed.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)

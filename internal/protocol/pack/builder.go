@@ -197,7 +197,7 @@ func (b *Builder) endFrame(chain wire.ChainID) error {
 // readBack keeps a fault of the compressor out of the pack.
 func (b *Builder) readBack(f Frame, stored, plain []byte) error {
 	b.expanded = slices.Grow(b.expanded, len(plain))
-	found, err := expand(f, stored, b.expanded)
+	found, err := expandQuickly(f, stored, b.expanded)
 	if err == nil && !bytes.Equal(found, plain) {
 		return fmt.Errorf("%w: a frame of stream %d does not expand to its records", ErrUnsound, f.Chain)
 	}

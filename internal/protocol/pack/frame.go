@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 
+	"harborline.example/harborline/internal/base/unzstd"
 	"harborline.example/harborline/internal/protocol/wire"
 )
 
@@ -64,8 +66,34 @@ var decoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxPlainBytes))
 })
 
-// expand returns the records of a frame that an Index has listed. It uses the room of a buffer if that is enough.
+// expand returns the records of a frame that an Index has listed. It uses the room of a buffer if that is enough. Whatever a later version
+// of the library refuses, package unzstd has taken in expandForGood.
 func expand(f Frame, stored, buffer []byte) ([]byte, error) {
+	plain, err := expandQuickly(f, stored, buffer)
+	if err != nil {
+		if plain, refusal := unzstd.Decode(stored, int(f.Plain), buffer); refusal == nil {
+			return plain, nil
+		}
+	}
+	return plain, err
+}
+
+// checker expands the frames of a builder that may lie, and lends their records until the next.
+type checker struct{ quick, sure []byte }
+
+// expandForGood takes a frame only if both decoders do. Release 0.6.0 has only the library.
+func (c *checker) expandForGood(f Frame, stored []byte) ([]byte, error) {
+	c.quick = slices.Grow(c.quick, int(f.Plain))
+	plain, err := expandQuickly(f, stored, c.quick)
+	if err != nil || f.Stored == f.Plain {
+		return plain, err
+	} else if c.sure, err = unzstd.Decode(stored, int(f.Plain), c.sure); err != nil || !bytes.Equal(plain, c.sure) {
+		return nil, fmt.Errorf("%w: a frame of stream %d is outside the standard", ErrUnsound, f.Chain)
+	}
+	return plain, nil
+}
+
+func expandQuickly(f Frame, stored, buffer []byte) ([]byte, error) {
 	if f.Stored == f.Plain {
 		return stored, nil
 	}

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
 )
+
+var errOtherSections = fmt.Errorf("%w: its sections are not those that its blocks order", ErrUnsound)
 
 // Verifier is what a node runs before it vouches for a pack. Finish passes only if the stripes are a codeword whose body has the log's
 // blocks and the group's sections, each once and where the index says, and no other record. Its methods fail with ErrUnsound, and it
@@ -21,17 +22,19 @@ type Verifier struct {
 	network *wire.Network
 	pack    wire.Pack
 	copier  *Copier
-	index   *Index  // nil until it has come
+	index   []byte  // nil until it has come
 	blocks  []Frame // that are still wanted
 	frames  []Frame // that the rows have yet to give
 
-	stored, plain []byte // of the first of those
+	stored []byte // of the first of those
+	checker
 
 	last           *wire.BlockHeader
 	codings        map[wire.Coding]bool // that the blocks name
 	givenUp        map[wire.Place]bool
 	ordered, found tally  // by the blocks, and by the chains' streams
 	room           uint64 // the most that the ordered sections' records can take
+	sections       int    // their number
 }
 
 // NewVerifier takes the hash that the node's own log has in the pack's last slot, from which every other block and section follows.
@@ -58,12 +61,13 @@ func (v *Verifier) Wanted() (_ Extent, wanted bool) {
 	return Extent{}, false
 }
 
-// AddWanted takes its bytes.
+// AddWanted takes its bytes, and may keep them.
 func (v *Verifier) AddWanted(stored []byte) (err error) {
 	if v.index != nil {
 		err, v.blocks = v.checkBlocks(v.blocks[0], stored), v.blocks[1:]
-	} else if v.index, err = DecodeIndex(&v.pack, stored); err == nil {
-		v.blocks, v.frames = v.index.streams[Blocks], v.index.frames
+	} else {
+		v.index = stored
+		v.blocks, err = BlockFrames(&v.pack, stored)
 	}
 	switch {
 	case err != nil || len(v.blocks) > 0:
@@ -71,7 +75,7 @@ func (v *Verifier) AddWanted(stored []byte) (err error) {
 	case v.last == nil || v.last.Slot != v.pack.Last || v.last.Hash() != v.pack.LastBlock:
 		return fmt.Errorf("%w: its blocks do not end with the log's block of slot %d", ErrUnsound, v.pack.Last)
 	}
-	return v.checkLength()
+	return v.takeFrames()
 }
 
 // AddRow takes the data chunks of the next row, once nothing is Wanted.
@@ -96,7 +100,7 @@ func (v *Verifier) Finish() error {
 	if _, err := v.copier.Finish(); err != nil {
 		return err
 	} else if _, wanted := v.Wanted(); wanted || !maps.Equal(v.ordered, v.found) {
-		return fmt.Errorf("%w: its sections are not those that its blocks order", ErrUnsound)
+		return errOtherSections
 	}
 	return nil
 }
@@ -110,7 +114,7 @@ func (t tally) add(chain wire.ChainID, ref Ref) {
 }
 
 func (v *Verifier) checkBlocks(f Frame, stored []byte) error {
-	plain, err := expand(f, stored, nil)
+	plain, err := v.expandForGood(f, stored)
 	if err != nil {
 		return err
 	}
@@ -138,6 +142,7 @@ func (v *Verifier) checkBlock(block *wire.FinalBlock) error {
 	for _, ref := range Refs(&block.Block, v.pack.Coding.Group) {
 		v.codings[ref.Coding] = true
 		v.ordered.add(ref.Chain, ref)
+		v.sections++
 		v.room += uint64(ref.Length) + (1+uint64(ref.Coding.Needed))*recordSlack
 	}
 	for i := range block.Block.Body.Batches {
@@ -152,18 +157,21 @@ func (v *Verifier) checkBlock(block *wire.FinalBlock) error {
 // recordSlack is more than a record adds to a section, and than a shard of an invalid one adds to its share with its proof.
 const recordSlack = 320
 
-// checkLength comes before any section is decompressed, since a small pack could otherwise keep a voucher busy for hours.
-func (v *Verifier) checkLength() error {
-	var plain uint64
-	for _, f := range v.index.frames {
+// takeFrames holds the frames of sections to what the blocks order, in number and in length, before it keeps or decompresses any. A small
+// pack could otherwise fill a voucher's memory, or keep it busy for hours.
+func (v *Verifier) takeFrames() error {
+	return eachFrame(&v.pack, v.index, func(f Frame) error {
 		if f.Chain != Blocks {
-			plain += uint64(f.Plain)
+			if uint64(f.Plain) > v.room {
+				return fmt.Errorf("%w: its sections take more bytes than those that its blocks order do at most", ErrUnsound)
+			} else if v.sections == 0 {
+				return errOtherSections
+			}
+			v.sections, v.room = v.sections-1, v.room-uint64(f.Plain)
 		}
-	}
-	if plain > v.room {
-		return fmt.Errorf("%w: its sections take %d bytes, and those that its blocks order at most %d", ErrUnsound, plain, v.room)
-	}
-	return nil
+		v.frames = append(v.frames, f)
+		return nil
+	})
 }
 
 // checkSections gets the frames in the body's order, which is also each stream's.
@@ -171,8 +179,7 @@ func (v *Verifier) checkSections(f Frame) error {
 	if f.Chain == Blocks {
 		return nil
 	}
-	v.plain = slices.Grow(v.plain, int(f.Plain))
-	plain, err := expand(f, v.stored, v.plain)
+	plain, err := v.expandForGood(f, v.stored)
 	if err != nil {
 		return err
 	}

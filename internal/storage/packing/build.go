@@ -31,9 +31,9 @@ type build struct {
 	builder  *pack.Builder
 	began    time.Time
 
-	copies  *offer      // or nil; see copy.go
-	index   *pack.Index // of that offer's pack, once it is here
-	failure error       // to read that pack
+	copies  *offer       // or nil; see copy.go
+	frames  []pack.Frame // of that offer's blocks, from the one that was read last; nil until its index is here
+	failure error        // to read that pack
 
 	next, end wire.Slot // to ask for, and the last
 	asking    bool

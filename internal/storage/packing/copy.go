@@ -51,18 +51,18 @@ func (c *Core) copyBlocks(b *build, done func([]wire.FinalBlock)) {
 		}
 		return err == nil && !b.ended
 	}
-	if b.index == nil {
+	if b.frames == nil {
 		b.ask = c.getBlocks(p.Last, oneBlock, func(last []wire.FinalBlock) {
-			var index *pack.Index
+			var frames []pack.Frame
 			hash := last[0].Block.Header.Hash()
 			c.readDraft(o, pack.IndexExtent(p), func(stored []byte) (err error) {
-				if index, err = pack.DecodeIndex(p, stored); err == nil && (p.LastBlock != hash || len(index.From(pack.Blocks, wire.Place{})) == 0) {
+				if frames, err = pack.BlockFrames(p, stored); err == nil && (p.LastBlock != hash || len(frames) == 0) {
 					return errOtherBlocks
 				}
 				return err
 			}, func(err error) {
 				if goOn(err) {
-					b.index = index
+					b.frames = frames
 					c.copyBlocks(b, done)
 				}
 			})
@@ -71,7 +71,10 @@ func (c *Core) copyBlocks(b *build, done func([]wire.FinalBlock)) {
 	}
 	var blocks []wire.FinalBlock
 	next := b.next
-	frame := b.index.From(pack.Blocks, wire.Place{Slot: next})[0]
+	for len(b.frames) > 1 && b.frames[1].First.Slot <= next {
+		b.frames = b.frames[1:]
+	}
+	frame := b.frames[0]
 	c.readDraft(o, frame.Extent(), func(stored []byte) error {
 		sound := true
 		err := frame.Blocks(stored, func(block *wire.FinalBlock) {
