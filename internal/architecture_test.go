@@ -22,7 +22,7 @@ const module = "harborline.example/harborline/"
 // layers go from the bottom up. A package may import only its own layer and those below.
 var layers = [][]string{
 	{
-		"internal/base/codec", "internal/base/sig", "internal/base/merkle", "internal/base/kv", "internal/base/tomlfile", "internal/base/metric", "internal/base/timing", "internal/base/socket",
+		"internal/base/codec", "internal/base/sig", "internal/base/merkle", "internal/base/unzstd", "internal/base/kv", "internal/base/tomlfile", "internal/base/metric", "internal/base/timing", "internal/base/socket",
 		"internal/base/cputime", "internal/base/hugepage", "internal/base/durable", "internal/base/textfile", "internal/base/slab", "internal/base/spans", "internal/base/parallel", "internal/testing/knownbug",
 		"internal/testing/pinned", "internal/base/release",
 		"internal/base/display", "internal/base/system", "internal/base/steps", "internal/base/loan",
