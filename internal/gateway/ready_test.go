@@ -41,6 +41,22 @@ func TestAGatewayIsNotReadyBesideFrozenStorage(t *testing.T) {
 	}
 }
 
+func TestAGatewayWithoutCallsIsNotReadyBesideFrozenStorage(t *testing.T) {
+	w := newWorld(t)
+	storage, g := w.Network.Storage(), w.gatewayNode(0)
+	unready := func() bool { return !g.Core.Ready() }
+	frozen := storage.Nodes[storage.Quorum-1:]
+	for _, id := range frozen[1:] {
+		w.Node(id).Pause()
+	}
+	require.False(t, w.RunUntil(10*time.Second, unready), "a quorum is enough")
+	w.Node(frozen[0]).Pause()
+	require.True(t, w.RunUntil(7*time.Second, unready))
+	require.False(t, w.RunUntil(5*time.Second, g.Core.Ready))
+	w.Node(frozen[0]).Resume()
+	require.True(t, w.RunUntil(time.Second, g.Core.Ready))
+}
+
 // bootSequencers starts them all again, with their clocks off by some time.
 func (w *world) bootSequencers(off time.Duration) {
 	w.crash(w.Network.Sequencers().Nodes...)

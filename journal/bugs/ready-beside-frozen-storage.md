@@ -14,6 +14,7 @@ So the gateway remembers it, and asks storage whether it would sign, until a quo
 | ask whether the nodes are fit | one that rebuilds is unfit for a long time, and signs all the while |
 | count full disks too | every gateway would leave the balancer, and with them all reads and the refusal that names the cause |
 
-**Left.** A gateway that gets no call does not notice frozen storage.
+**Without calls.** A gateway that got no call still did not notice. Now it asks the same question after 3 s without a certificate, so it is unready about 6 s after the freeze.
+That costs an idle gateway one small message to each node of its group every 3 s, and a busy one nothing. Asking only when `/readyz` is polled would have made the first answer wrong each time.
 
-**Test.** `TestAGatewayIsNotReadyBesideFrozenStorage`.
+**Tests.** `TestAGatewayIsNotReadyBesideFrozenStorage`, and `TestAGatewayWithoutCallsIsNotReadyBesideFrozenStorage`.
