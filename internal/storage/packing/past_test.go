@@ -1,6 +1,7 @@
 package packing_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/base/sig"
+	"harborline.example/harborline/internal/base/spans"
+	"harborline.example/harborline/internal/core/retrieval"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 	"harborline.example/harborline/internal/tools/audit"
 )
@@ -96,7 +100,9 @@ func TestThePastOfAGroupThatGrewInStepsBearsTheMarginWithLiars(t *testing.T) {
 	kill(r.nodes[:4]...)
 	lies := 0
 	r.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
-		if found, is := m.(*wire.FoundChunk); is && len(found.Rebuilds) > 0 && from.ID.Index%2 == 0 {
+		if _, is := m.(*wire.Shards); is && from.ID.Index%2 == 0 { // so only the honest read for the gateway
+			return nil
+		} else if found, is := m.(*wire.FoundChunk); is && len(found.Rebuilds) > 0 && from.ID.Index%2 == 0 {
 			forged := *found
 			forged.Data, lies = make([]byte, len(found.Data)), lies+1
 			return &forged
@@ -210,4 +216,30 @@ func TestNoBatchIsLostThatAnAddedSeatMayHave(t *testing.T) {
 	require.Zero(t, lost(r.nodes[:4]...))
 	kill(r.nodes[4:6]...)
 	require.Zero(t, lost(r.nodes[:4]...), "two are only silent")
+}
+
+func TestAGrownGroupSpreadsTheBatchesBesideLostSlots(t *testing.T) {
+	r := newRig(t, 4)
+	r.Filter = dropping[*wire.PackOffers]
+	r.save(2, 1000)
+	beside := r.batches[slices.IndexFunc(r.batches, func(b *batch) bool { return b.slot%rangeSlots != 1 })]
+	r.Filter = nil
+	for _, n := range r.nodes {
+		n.LostSlots = spans.Set[wire.Slot]{spans.Of(beside.slot-2, beside.slot-1)}
+		r.restart(n)
+	}
+	r.awaitPacked()
+	r.growTo(9) // with a margin of 4
+	r.save(1, 1000)
+	r.awaitPacked()
+	r.Run(10 * time.Second)
+	spread := r.holdsPast(r.nodes[8])
+	kill(r.nodes[:4]...)
+	broken := errors.New("the batch cannot be read")
+	r.gateway.Do(func() {
+		r.fetcher.Fetch(retrieval.Batch{Slot: beside.slot, Root: beside.root, Coding: beside.Header.Coding}, beside.Header.Sections[0], func([]byte) { broken = nil })
+	})
+	r.Run(10 * time.Second)
+	require.Equal(t, broken == nil, spread, "the nodes say so")
+	knownbug.Shows(t, broken)
 }
