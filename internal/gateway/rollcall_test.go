@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -203,4 +205,31 @@ func TestOldDisksBeginASecondLogIfEveryWitnessIsAwayAndThoseStopOnTheirReturn(t 
 		}
 	}
 	require.GreaterOrEqual(t, stopped, w.Network.Executors(1).Quorum)
+	knownbug.Shows(t, errors.New("a second log has taken back a confirmed call"))
+}
+
+// The power fails after the client is told, and before any executor has noted the slot. An outcome that was signed ahead has the same gap.
+func TestOldDisksBeginNoSecondLogJustAfterACallIsSaved(t *testing.T) {
+	w := newWorld(t)
+	w.Run(time.Second)
+	rewind := w.backUp()
+	w.Filter = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if to.ID.Role == wire.RoleExecutor {
+			return nil
+		}
+		return m
+	}
+	a := w.send(add(1))
+	require.True(t, w.RunUntil(time.Second, func() bool { return a.last().Stage == gateway.Saved }))
+	w.crash(w.Network.Nodes()...)
+	w.Run(time.Second) // until no message is on its way
+	w.Filter = nil
+	rewind(wire.RoleSequencer, wire.RoleStorage)
+	w.start(w.Network.Nodes()...)
+	w.Run(3 * time.Second)
+	var broken error
+	if w.signers() > 0 {
+		broken = errors.New("the sequencers go on from before a saved call")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -27,6 +27,7 @@ type cluster struct {
 	seed       uint64
 	sequencers []*sim.Node
 	liars      map[wire.NodeID]bool
+	wiped      [wire.MaxMembers]bool
 	gateway    *gateway
 	tamper     func(from, to *sim.Node, m wire.Message) wire.Message
 
@@ -117,9 +118,26 @@ func (c *cluster) checkVote(v *wire.Vote) {
 	}
 	_, nullified := c.votes[voteKey{key.member, key.view, wire.Nullify}]
 	_, finalized := c.votes[voteKey{key.member, key.view, wire.Finalize}]
-	if nullified && finalized {
+	if nullified && finalized && (key.kind != wire.Nullify || !c.wiped[key.member] || c.mayBeFinalized(key.view)) {
 		c.t.Fatalf("seed %d: sequencer %d signed both nullify and finalize in view %d", c.seed, key.member, key.view)
 	}
+}
+
+// mayBeFinalized reports whether a quorum can ever have voted to finalize a view, counting liars. One that was wiped casts no new vote for it.
+func (c *cluster) mayBeFinalized(view wire.View) bool {
+	committee, may := c.Network.Sequencers(), 0
+	for member := range uint8(committee.Size()) {
+		_, nullified := c.votes[voteKey{member, view, wire.Nullify}]
+		if _, finalized := c.votes[voteKey{member, view, wire.Finalize}]; finalized || !nullified && !c.wiped[member] {
+			may++
+		}
+	}
+	return may >= committee.Quorum
+}
+
+func (c *cluster) wipe(n *sim.Node) {
+	n.Wipe()
+	c.wiped[n.ID.Index] = true
 }
 
 func (c *cluster) checkSlot(h *wire.BlockHeader) {

@@ -28,6 +28,14 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
+// In these a node loses its disk while too few sign, and no peer has its last votes.
+func TestSchedulesThatOnceBroughtASecondVote(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{140, 424, 470, 506} {
+		runSchedule(t, seed)
+	}
+}
+
 func TestSeedReplays(t *testing.T) {
 	t.Parallel()
 	require.Equal(t, runSchedule(t, 1), runSchedule(t, 1))
@@ -98,7 +106,7 @@ func (c *cluster) loseDisk(n *sim.Node) {
 	old := n.Backup()
 	c.Run(c.Upto(300 * ms))
 	if c.tamper = nil; c.Chance(0.5) {
-		n.Wipe()
+		c.wipe(n)
 	} else {
 		n.Rewind(old)
 	}

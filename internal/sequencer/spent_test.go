@@ -80,3 +80,42 @@ func TestALeaderThatSpoilsItsViewsLosesTheLead(t *testing.T) {
 	c.Run(10 * time.Second)
 	require.Zero(t, blocks)
 }
+
+// Two are dead. The votes for a block are lost, and so is the block that the next leader has built on it. That leader alone abandons the
+// views ahead, none of which can be finalized without it.
+func TestABareQuorumFollowsTheOneWhoAbandonsViews(t *testing.T) {
+	t.Parallel()
+	for name, cut := range map[string]bool{"at once": false, "after a cut has taken that vote": true} {
+		t.Run(name, func(t *testing.T) {
+			c := loaded(t)
+			kill(c.sequencers[5:]...)
+			c.Run(time.Second)
+			last := c.gateway.headers[len(c.gateway.headers)-1].View
+			failed := last + 14 - last%7 + 1 // the second seat's
+			var abandoners wire.MemberSet
+			finalizing, heals := map[wire.View]bool{}, time.Duration(0)
+			c.tamper = func(from, _ *sim.Node, m wire.Message) wire.Message {
+				switch m := m.(type) {
+				case *wire.Proposal:
+					if m.Block.Header.View > failed && abandoners.Count() == 0 {
+						return nil
+					}
+				case *wire.Vote:
+					b := m.Ballot
+					if b.Kind == wire.Abandon && abandoners.Add(from.ID.Index) && cut && heals == 0 {
+						heals = c.Elapsed() + 300*ms
+					} else if b.Kind == wire.Finalize && b.View > failed {
+						finalizing[b.View] = true
+					}
+					if c.Elapsed() < heals || (b.Kind == wire.Notarize && b.View >= failed && abandoners.Count() == 0) {
+						return nil
+					}
+				}
+				return m
+			}
+			c.await(5*time.Second, "a later slot", func() bool { return c.gateway.headers[len(c.gateway.headers)-1].View > failed })
+			require.Positive(t, abandoners.Count())
+			require.LessOrEqual(t, len(finalizing), 2, "blocks were notarized that could not become final")
+		})
+	}
+}

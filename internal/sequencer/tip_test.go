@@ -47,7 +47,7 @@ func TestTipsCoverAFinalSlotThatAllSequencersHaveForgotten(t *testing.T) {
 	}
 
 	c.tamper = func(_, _ *sim.Node, m wire.Message) wire.Message {
-		if _, votes := m.(*wire.Vote); votes { // they are slower than the read
+		if v, ok := m.(*wire.Vote); ok && v.Ballot.Kind != wire.Nullify { // they are slower than the read
 			return nil
 		}
 		return m

@@ -36,3 +36,25 @@ That case failed in 2 of 24 runs. I first blamed outcomes that were signed ahead
 An executor that takes a slice by its MACs does not check the signatures that it stores. [The limits](../../docs/reference/faults.md#disks) have these.
 
 **Tests.** `TestSequencersOnOldDisksBeginNoSecondLogAfterABlackout`, and the others in `internal/gateway/rollcall_test.go`, of which the last holds the limit. `TestAFinalizationOutlastsAPowerCutWithItsNote`.
+
+## A later try at the rest
+
+Outcomes are now signed ahead on every network, so we asked whether that had made things worse than in 0.5.0. It has not: that release had no roll call, and lost any call of the last second or two.
+
+We cut the power of every node at some time after the client's answer, and started all again, with sequencers and storage on old disks. These are second logs in 6 seeds, in the simulator:
+
+| the client was told | at once | 1 to 5 ms later | the answer took |
+|---|---|---|---|
+| saved | 5 | 0 | 4.2 ms |
+| a transaction's outcome | 0 | 0 | 6.2 ms |
+| a bundle's outcome, signed ahead | 4 | 0 | 5.1 ms |
+| a bundle's outcome, with signing ahead taken out | 0 | 0 | 7.7 ms |
+
+A first count was lower, since slices that were on their way reached the restarted nodes. So the gap is the executors' one sync, and closing it for bundles makes them half as slow again. We kept signing ahead, since the gap for "saved" would stay.
+
+**Why the rest cannot be closed.** When a client is told, only the sequencers' disks have to differ from those of a moment before the votes. If a quorum of them forgets, every disk is as after a blackout at that moment, which the log must outlast.
+So some other disk would have to be synced between each finalization and its answer, and its node would have to be waited for without a limit. Executors cannot be, since anybody may own a chain and leave it dead.
+That leaves a quorum of storage, which would put a round of syncs on every answer, against the failure of five of the seven disks that have just been synced for the same purpose.
+A witness could sync the notarization while the votes to finalize are synced, but the answer would still have to wait for its word.
+
+`TestOldDisksBeginNoSecondLogJustAfterACallIsSaved` and the test with every witness away are expected to fail.

@@ -82,6 +82,7 @@ type AskViews struct {
 	View    View   // the one that the sender is in
 	From    View   // the first of interest
 	Have    []sig.Hash
+	Forgot  View // the last in which the sender's key may have cast votes that are lost with a disk, or zero
 }
 
 // Views answers AskViews.
@@ -197,6 +198,12 @@ func (a *AskViews) Code(c *codec.Coder) {
 	codec.Uint(c, &a.View)
 	codec.Uint(c, &a.From)
 	codec.List(c, &a.Have, MaxViewsAtOnce)
+	forgot := a.Forgot != 0
+	if c.Mark('f', &forgot); forgot {
+		if codec.Uint(c, &a.Forgot); a.Forgot == 0 {
+			c.Fail("a mark without a forgotten view")
+		}
+	}
 }
 
 // Code implements codec.Value.

@@ -223,7 +223,7 @@ func (e *Engine) Stored(view wire.View) {
 // secure journals the adopted slots that are not stored, once catching up ends. A node that lost its disk may have
 // been one of the few that held them, so it is not back until it holds them again.
 func (e *Engine) secure() {
-	if !e.join.signing || e.fetch.lacking || (e.join.securing && len(e.adopted) == 0) {
+	if !e.join.signing || !e.knowsItsVotes() || e.fetch.lacking || (e.join.securing && len(e.adopted) == 0) {
 		return
 	}
 	e.journalAdopted()

@@ -63,7 +63,7 @@ func (e *Engine) Halted() bool {
 }
 
 // Whole reports whether the node has a vote in the present era, and knows all that its key has cast there.
-func (e *Engine) Whole() bool { return e.seated && e.join.trusted }
+func (e *Engine) Whole() bool { return e.seated && e.knowsItsVotes() }
 
 // notarizedEnd returns the highest notarized block past the last slot that the node holds with all its ancestors, if any.
 func (e *Engine) notarizedEnd() (*candidate, *wire.Decision) {

@@ -77,13 +77,14 @@ func (e *Engine) fetchMissing(now time.Time) {
 	}
 	r := e.round(e.view)
 	e.askThoseAhead(now, min(pause/4, minTimeout/4+e.pace.leaders.reach))
-	if stuck := !e.join.signing || !e.votesIn(e.view) || r.concluded() || e.Halted(); stuck && e.reached(now, f.resentAt.Add(pause)) {
+	if stuck := !e.join.signing || e.view <= e.join.forgot || !e.votesIn(e.view) || r.concluded() || e.Halted(); stuck && e.reached(now, f.resentAt.Add(pause)) {
 		f.resentAt, e.again = now, true
 		for i := range r.polls {
 			if p := &r.polls[i]; !p.released.IsZero() {
 				e.cfg.Send(p.own, e.committee.Nodes...)
 			}
 		}
+		e.resendAbandon()
 		e.askViews(0, e.committee.Nodes...)
 		e.askHeads()
 	} else if !stuck {
@@ -149,11 +150,12 @@ func (e *Engine) askViews(from wire.View, peers ...wire.NodeID) {
 	e.metrics.fetches.Inc()
 	e.cfg.Send(&wire.AskViews{
 		Nonce: e.join.nonce, Joining: !e.join.signing, View: e.view, From: max(from, e.Final().View+1),
-		Have: have[:min(len(have), wire.MaxViewsAtOnce)],
+		Have: have[:min(len(have), wire.MaxViewsAtOnce)], Forgot: e.forgotten(),
 	}, peers...)
 }
 
 func (e *Engine) onAskViews(from wire.NodeID, ask *wire.AskViews) {
+	e.pace.leaders.members[from.Index].forgot = ask.Forgot
 	if ask.Joining {
 		e.nonces[from.Index], e.pace.leaders.members[from.Index].joining = ask.Nonce, e.cfg.Now()
 	}

@@ -83,6 +83,9 @@ func (e *Engine) takeHandover() {
 // handOver enters the epoch that follows the last slot.
 func (e *Engine) handOver() {
 	old, entry := e.committee, e.final.entry
+	if entry.Block.Header.View <= e.join.forgot { // a lost disk may have been the only one to hold its finalization, and have voted on
+		e.join.forgot = e.Final().View + forgottenPast
+	}
 	if !slices.Contains(e.adopted, entry) {
 		e.adopted = append(e.adopted, entry)
 	}
@@ -106,7 +109,7 @@ func (e *Engine) replaceCommittee(old *wire.Committee) {
 	}
 	if !e.join.signing {
 		clear(e.join.answers)
-		e.rollCall = rollCall{}
+		e.rollCall, e.join.forgot = rollCall{}, 0
 		e.join.answers[e.cfg.Self.Index], e.nonces[e.cfg.Self.Index] = answeredJoining, e.join.nonce
 	}
 	e.metrics.epoch.Set(float64(e.epoch()))

@@ -18,9 +18,10 @@ func (e *Engine) stall() time.Duration {
 // vote of an earlier life lies at or below the floor, or is one of the few to notarize that were cast ahead of it,
 // or abandons the floor's own view and so can never count (spent.go).
 //
-// If too few sign for that to happen, it falls back on what its disk and its peers know of its votes: all but f of
-// the committee must have answered, or all if the disk is not trusted. An old disk that goes unnoticed then counts
-// as one of the f faults. Storage must agree too (fence.go), and nobody may prove a later slot (rollcall.go).
+// If too few sign for that to happen, it falls back on what its disk knows of its votes, once all but f of the committee
+// have answered. An old disk that goes unnoticed then counts as one of the f faults. If the disk is not trusted, all must
+// answer, and the node keeps out of the views that it may have forgotten (forgotten.go).
+// Storage must agree too (fence.go), and nobody may prove a later slot (rollcall.go).
 type joining struct {
 	signing bool
 	// securing and secured say that all that was missing has been written, and that it is on disk.
@@ -39,6 +40,8 @@ type joining struct {
 	// for there can be notarized, since each passes over the one with the nonce. So when a view times out, which
 	// may be for want of this vote, the node can give up abstaining.
 	abstains wire.View
+	// forgot is the last view in which a lost disk may have held a vote. It is zero unless the node has fallen back without one.
+	forgot wire.View
 
 	started, progressed, joined time.Time
 }
@@ -188,20 +191,23 @@ func (e *Engine) tryFallback(now time.Time) {
 		return
 	}
 	joining := counts[answeredJoining] + counts[answeredBlank]
-	if joining > e.committee.Absent || e.reached(now, e.join.progressed.Add(e.stall())) {
+	if joining > e.committee.Absent || e.join.forgot != 0 || e.reached(now, e.join.progressed.Add(e.stall())) {
 		if e.join.unread {
 			e.cfg.Stop(errUnread)
 			return
 		}
-		e.metrics.fallbacks.Inc()
-		e.recallTip()
-		e.startSigning()
+		if e.join.trusted || e.passesForgotten() {
+			e.metrics.fallbacks.Inc()
+			e.recallTip()
+			e.startSigning()
+		}
 	}
 }
 
 // recallTip covers the votes to finalize that a lost disk held and no peer has kept. If one helped to make a slot final,
 // the other voters' journals hold that view's notarization, and their answers have brought it.
 func (e *Engine) recallTip() {
+	e.tip = max(e.tip, e.join.forgot)
 	for view := range e.rounds {
 		if _, notarized := e.notarized(view); notarized {
 			e.tip = max(e.tip, view)
@@ -210,7 +216,7 @@ func (e *Engine) recallTip() {
 }
 
 func (e *Engine) joinByNonce() {
-	e.join.abstains = e.floor + e.pace.depth()
+	e.join.abstains, e.join.forgot = e.floor+e.pace.depth(), 0
 	e.startSigning()
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type standing struct {
 	spokeAt time.Time // its last vote, in any view
 	joining time.Time // when it last said that it has just started, and so has dialled its links itself
 	leaving time.Time // when it said that it is about to stop
+	forgot  wire.View // by its last question (forgotten.go)
 	wasLate bool
 	penalty time.Duration
 	until   time.Time
@@ -129,12 +131,14 @@ func (l *leaders) silent(member uint8, view wire.View, now time.Time) bool {
 	return m.heard+silentViews < view && now.Sub(m.heardAt) > l.timeout()
 }
 
-// skips reports whether a member's views are nullified at once. That befalls at most f, the silent ones first, so
-// that bad timing cannot leave the committee without a leader.
+// skips reports whether a member's views are nullified at once. That befalls at most f, so that bad timing cannot leave the
+// committee without a leader. Those come first who have been silent the longest, since a live member can seem so for a moment.
 func (l *leaders) skips(member uint8, view wire.View, now time.Time) bool {
 	blame := func(i uint8) time.Duration {
 		switch m := &l.members[i]; {
-		case l.silent(i, view, now), m.leaves(now):
+		case l.silent(i, view, now):
+			return maxPenalty + min(now.Sub(m.heardAt), math.MaxInt64-maxPenalty)
+		case m.leaves(now):
 			return maxPenalty + 1
 		case now.Before(m.until):
 			return m.penalty

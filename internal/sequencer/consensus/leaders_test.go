@@ -68,3 +68,12 @@ func TestTimeoutGrowsOnlyPastFTimeoutsInARow(t *testing.T) {
 	}
 	require.Equal(t, base, l.timeout())
 }
+
+// After a run of abandoned views, or a pause, live members seem silent too.
+func TestAMemberThatHasJustFallenSilentDoesNotTakeADeadOnesPlaceAmongTheSkipped(t *testing.T) {
+	l := seven()
+	l.members[5], l.members[6] = standing{}, standing{heard: 10, heardAt: sim.Epoch.Add(-time.Minute)}
+	l.members[0].heard = 90
+	require.True(t, l.silent(0, 100, sim.Epoch.Add(time.Second)))
+	require.Equal(t, []uint8{5, 6}, skipped(l, time.Second))
+}

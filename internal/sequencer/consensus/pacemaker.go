@@ -110,6 +110,8 @@ func (p *pacemaker) givesUp(r *round, orphaned bool, now time.Time) (reason stri
 		reason, blamed = "invalid", true
 	case r.check == refused:
 		reason = "deposed"
+	case p.forgottenByTooMany():
+		reason = "forgotten"
 	case r.proposal == nil && (p.skips(r.leader, now) || p.skipsAbsent(r.leader, now)) && !p.handsOver(r.leader, now):
 		reason = "skipped"
 	case orphaned || r.polls[wire.Nullify].has(r.leader): // a leader whose vote is spent gives its view up

@@ -21,7 +21,7 @@ func (e *Engine) abandonSpent(failed wire.View) {
 	if _, notarized := e.notarized(failed); notarized || e.view != failed+1 {
 		return
 	}
-	b := wire.Ballot{Kind: wire.Abandon, From: e.view, View: failed + e.pace.depth()}
+	b := e.runAfter(failed)
 	lost := func(hash sig.Hash) bool { return !e.passesOver(hash, failed) }
 	for r := range e.run(b) {
 		if (r.backs() && lost(r.backed)) || slices.ContainsFunc(r.polls[wire.Notarize].votes, func(v heardVote) bool { return lost(v.Ballot.Block) }) {
@@ -31,16 +31,43 @@ func (e *Engine) abandonSpent(failed wire.View) {
 	}
 }
 
-// followAbandon joins those who have abandoned a run, once too few are left to finalize its views.
-func (e *Engine) followAbandon(p *poll, b wire.Ballot) {
-	count := 0
-	for _, v := range p.votes {
+// followAbandon joins those who have abandoned a run, once too few are left to finalize its views. The silent are not among those, so in
+// a bare quorum one member is followed. Otherwise the whole run would be notarized, view by view, before any slot became final.
+func (e *Engine) followAbandon(b wire.Ballot) {
+	r := e.rounds[b.View]
+	if r == nil || r.polls[wire.Abandon].decision != nil {
+		return
+	}
+	var out wire.MemberSet
+	for _, v := range r.polls[wire.Abandon].votes {
 		if v.Ballot == b {
-			count++
+			out.Add(v.Endorsement.Index)
 		}
 	}
-	if count > e.committee.Absent && p.decision == nil {
+	if out.Count() == 0 {
+		return
+	}
+	for member := range uint8(e.committee.Size()) {
+		if e.pace.leaders.silent(member, e.view, e.cfg.Now()) {
+			out.Add(member)
+		}
+	}
+	if out.Count() > e.committee.Absent {
 		e.abandon(b)
+	}
+}
+
+// runAfter is the ballot that abandons the views which may be spent on a failed one's block.
+func (e *Engine) runAfter(failed wire.View) wire.Ballot {
+	return wire.Ballot{Kind: wire.Abandon, From: failed + 1, View: failed + e.pace.depth()}
+}
+
+// resendAbandon repeats this key's vote for a run that has the current view. It is kept with the run's last.
+func (e *Engine) resendAbandon() {
+	for view := e.view + 1; view < e.view+e.pace.depth(); view++ {
+		if r := e.rounds[view]; r != nil && !r.polls[wire.Abandon].released.IsZero() {
+			e.cfg.Send(r.polls[wire.Abandon].own, e.committee.Nodes...)
+		}
 	}
 }
 

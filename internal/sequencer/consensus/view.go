@@ -56,7 +56,9 @@ func (e *Engine) runView(now time.Time) {
 	}
 	r := e.attend(e.view, parent, now)
 	e.vote(now)
-	if e.join.signing && e.votesIn(e.view) && !r.concluded() && !e.farBehind() {
+	if e.view <= e.join.forgot {
+		e.nullifyForgotten(r)
+	} else if e.join.signing && e.votesIn(e.view) && !r.concluded() && !e.farBehind() {
 		e.watch(r, now)
 	}
 	e.runAhead(now)

@@ -131,14 +131,27 @@ func (p *poll) split(c *wire.Committee) bool {
 	return most+c.Size()-len(p.votes) < c.Quorum
 }
 
-// signsIn reports whether this key may sign anything in a view.
+// isOpen reports whether a vote of this key is of use in a view.
+func (e *Engine) isOpen(view wire.View) bool {
+	return e.votesIn(view) && view > e.floor && !e.farBehind() && !e.Halted()
+}
+
+// signsIn reports whether this key may sign any kind of vote in a view.
 func (e *Engine) signsIn(view wire.View) bool {
-	return e.join.signing && e.votesIn(view) && view > e.floor && !e.farBehind() && !e.Halted()
+	return e.join.signing && view > e.join.forgot && e.isOpen(view)
+}
+
+// signs is signsIn for one ballot, which may be the one kind that a forgotten view allows.
+func (e *Engine) signs(b wire.Ballot) bool {
+	if b.View <= e.join.forgot {
+		return b.Kind == wire.Nullify && e.isOpen(b.View) && e.cannotBeFinalized(b.View)
+	}
+	return e.signsIn(b.View)
 }
 
 // cast is the only place that signs.
 func (e *Engine) cast(b wire.Ballot) {
-	if !e.signsIn(b.View) || !e.mayCast(b) {
+	if !e.signs(b) || !e.mayCast(b) {
 		return
 	}
 	signature := e.cfg.Key.Sign(b.Digest(e.cfg.Network))
@@ -223,7 +236,7 @@ func (e *Engine) release(p *poll) {
 func (e *Engine) persist(durable func()) {
 	r := e.record
 	e.record = Record{}
-	r.Trusted, r.Floor, r.View = e.join.trusted, e.floor, e.view
+	r.Trusted, r.Floor, r.View = e.knowsItsVotes(), e.floor, e.view
 	if len(e.adopted) > 0 && e.finalized != nil { // a restart waits for the floor that they have raised, whose proof no peer may keep
 		r.Decisions = append(r.Decisions, *e.finalized)
 	}
@@ -247,7 +260,7 @@ func (e *Engine) onVote(from wire.NodeID, v *wire.Vote) {
 		e.fetch.heard = max(e.fetch.heard, view)
 		p := &e.round(view).polls[v.Ballot.Kind]
 		if e.count(p, heardVote{Vote: v}); v.Ballot.Kind == wire.Abandon {
-			e.followAbandon(p, v.Ballot)
+			e.followAbandon(v.Ballot)
 		}
 	}
 }
@@ -320,6 +333,9 @@ func (e *Engine) decide(d *wire.Decision) {
 		e.cast(wire.Ballot{Kind: wire.Finalize, View: b.View, Block: b.Block})
 	} else if e.pace.spentUntil > spent {
 		e.abandonSpent(b.View)
+	}
+	if b.Kind == wire.Nullify { // their votes may have come before this node could join them
+		e.followAbandon(e.runAfter(b.View))
 	}
 }
 

@@ -100,15 +100,16 @@ func (r *run) failDisk(name string, err error, kinds ...errorfs.OpKind) func() {
 // loss is what a node's disk may have lost.
 type loss struct {
 	rot  bool      // which may lie unnoticed for ever
+	old  bool      // likewise
 	view wire.View // the highest in which a sequencer had voted
 	slot wire.Slot // the last that can order a batch which a storage node had signed for
 	life int       // the first after the node's first loss
 }
 
-// mayHaveForgotten reports whether a sequencer may contradict itself in a view: it had lost its disk, and could not
+// mayHaveForgotten reports whether a sequencer may contradict itself in a view: its disk was old or rotten, and it could not
 // wait for a block with its nonce, since too few were signing. It then counts among the liars.
 func (m *machine) mayHaveForgotten(view wire.View) bool {
-	return m.loss != nil && (m.loss.rot || view <= m.loss.view) &&
+	return m.loss != nil && (m.loss.rot || (m.loss.old && view <= m.loss.view)) &&
 		counted(m.lives[m.loss.life:])["harborline_sequencer_fallback_joins_total"] > 0
 }
 
@@ -175,6 +176,7 @@ func (r *run) rewind(time.Duration) func() {
 	}, func(m *machine) {
 		if restore[m] != nil && r.loseDisk(m, restore[m]) {
 			r.saw("fault/rewind")
+			m.loss.old = true
 			r.start(m)
 		}
 	})

@@ -84,7 +84,7 @@ func (w *witness) voteOnTrain(m *machine, b wire.Ballot) {
 	earlier := slices.DeleteFunc(w.trains.voted[m.ID], func(v wire.Ballot) bool { return w.log.proposed[v.Block] == nil })
 	var spent, covered bool
 	for _, v := range earlier {
-		if v.View > b.View && !m.mayHaveForgotten(v.View) {
+		if v.View > b.View && !m.mayHaveForgotten(v.View) && !w.isVoid(m, v, v.Block) {
 			spent = true
 			for ancestor := range w.log.undecidedFrom(v.Block) {
 				covered = covered || ancestor == b.Block

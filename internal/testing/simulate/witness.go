@@ -162,6 +162,10 @@ func (w *witness) watch(from *sim.Node, m wire.Message) {
 }
 
 func (w *witness) report(share *wire.ReportShare) {
+	// An executor may repeat its last report in the event that tells it of a give-up. The log refuses that (ledger.ErrRedone).
+	if len(w.registry.Redos(share.Report.Chain, share.Report.Slot)) > 0 {
+		return
+	}
 	share = copyOf(share)
 	r, digest := &share.Report, share.Digest(w.Network)
 	w.agree(sameWord, fact{fmt.Sprint(reportOnBasis, share.Basis), r.Chain, uint64(r.Slot)}, digest)
@@ -206,11 +210,36 @@ func (w *witness) vote(m *machine, b wire.Ballot) {
 	conflict := opposed || (again && block != b.Block)
 	if conflict && m.mayHaveForgotten(b.View) {
 		w.saw("path/lost disk counted as a fault")
+	} else if conflict && w.isVoid(m, b, block) {
+		w.saw("path/a lost vote that can never count")
 	} else {
 		w.holds(noConflictingVotes, !conflict, "%s contradicts itself with a vote of kind %d in view %d",
 			m, b.Kind, b.View)
 	}
 	w.votes[vote{m.ID, b.View, b.Kind}], w.voted[m.ID] = b.Block, max(w.voted[m.ID], b.View)
+}
+
+// isVoid reports whether the vote that a ballot contradicts was lost with a disk, and can get no quorum: it is for a block that passes over
+// a final one, or to finalize a view that every honest member with a whole disk has voted to nullify.
+func (w *witness) isVoid(m *machine, b wire.Ballot, earlier sig.Hash) bool {
+	if m.loss == nil || b.View > m.loss.view {
+		return false
+	}
+	if b.Kind == wire.Notarize {
+		return w.passesOverFinal(earlier)
+	}
+	return b.Kind == wire.Nullify && !slices.ContainsFunc(w.honest(wire.RoleSequencer), func(other *machine) bool {
+		_, nullified := w.votes[vote{other.ID, b.View, wire.Nullify}]
+		return !nullified && other.loss == nil && w.registry.Member(other.ID).Key == other.Key.Public()
+	})
+}
+
+// passesOverFinal reports whether a block that was proposed does not descend from the last final one.
+func (w *witness) passesOverFinal(hash sig.Hash) bool {
+	for _, block := range w.log.undecidedFrom(hash) {
+		hash = block.Header.Parent
+	}
+	return hash != w.log.state.Hash
 }
 
 func (w *witness) slice(p *wire.ProvenSlice) {
@@ -235,8 +264,7 @@ func (w *witness) slice(p *wire.ProvenSlice) {
 	}
 	for _, r := range p.Slice.Reports {
 		if r.Cast() {
-			w.checkCast(h.Slot, &r)
-			continue
+			continue // checkCasts has seen it
 		}
 		w.holds(logRules, h.Slot <= r.Slot+w.Network.Params.ReportAge,
 			"slot %d admits chain %d's report for slot %d", h.Slot, r.Chain, r.Slot)
