@@ -41,6 +41,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A well storage group hid a failing one from the alerts](alerts-with-storage-groups.md)
 - [An audit passed a lost pack from memory](an-audit-passed-a-lost-pack-from-memory.md)
 - [An audit read no stripe, and nothing else found rot](an-audit-read-no-stripe.md)
+- [A sequencer that lost its disk voted twice](an-emptied-sequencer-voted-twice.md)
 - [Answers differed from their description and their generated types](answers-differ-from-their-types.md)
 - [The answers of a chain's replicas could miss each other for ever](answers-of-replicas-miss-each-other.md)
 - [An executor on a full disk answered without its note](answers-without-a-note.md)
@@ -215,6 +216,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A key without funds made an untrusted chain's payments abort](false-claims.md)
 - [One lying chain kept an abort or an expiry from its sender for ever](false-places-put-an-ending-off.md)
 - [A chain that had left the bank was told that its calls fail](false-warning-of-a-taken-name.md)
+- [Across regions a bundle timed out though its chains were up](far-bundles-timed-out.md)
 - [A courier or server far from its gateway served few sound errands and bundles](far-couriers-let-sound-errands-lapse.md)
 - [A far sequencer never catches up after a restart](far-sequencer-never-catches-up.md)
 - [A fast clock paid on a stream that began in an outage](fast-clock-after-an-outage.md)
@@ -436,6 +438,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One frozen gateway blocked a browser for 11 s](one-frozen-gateway-blocks-a-browser.md)
 - [One gateway's word ended a call, beside a good gateway](one-gateway-ends-a-call.md)
 - [Kubernetes could put a whole committee on one machine](one-machine-gets-a-whole-committee.md)
+- [A bare quorum made no slot for ten views after a cut](one-member-abandoned-a-run.md)
 - [One executor could stop the log](one-peer-stops-the-log.md)
 - [In containers, a restore made a real copy unasked](one-place-for-all-containers.md)
 - [One chain's refusal made `harborline account` revoke nowhere](one-refusal-revokes-nowhere.md)

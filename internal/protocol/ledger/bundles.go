@@ -132,7 +132,11 @@ func (b *Bundles) Settle(final *State) {
 }
 
 func (g *group) waits(s *State) bool {
-	return g.open > 0 || slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
+	return g.open > 0 || g.lacksReport(s)
+}
+
+func (g *group) lacksReport(s *State) bool {
+	return slices.ContainsFunc(g.voting, func(id wire.ChainID) bool { return s.topics.has(id) && s.Owes(id, g.slot) })
 }
 
 func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
@@ -147,31 +151,43 @@ func (b *Bundles) open(parent *State, v *wire.Verdict) *bundle {
 	return opened
 }
 
+// tripsToReport is how many round trips a chain needs for a report if it cannot run ahead: one and a half until its slot is final, half of
+// one to hear of that, one to fetch its sections, and one to sign and send the report.
+const tripsToReport = 4
+
 // Gap is the time that should pass between a slot and the next. It is at least the LeastGap.
 //
 // A call's patience, a bundle's deadline and its turns to withdraw count slots, and a train has several. So once a bundle has been open for a
 // third of the patience, slots slow down until each since its start has had a whole interval. They have caught up by the
 // time that the first call which waits for the bundle runs out of patience. They do the same for a chain that is late with a
 // report, before it counts as lagging.
-func (b *Bundles) Gap(s *State) time.Duration {
-	gap := s.LeastGap()
+//
+// reach is the round trip between the sequencers. Where that is long, a bundle that nears a turn to withdraw is owed longer intervals,
+// so that a chain which works has the time to report.
+func (b *Bundles) Gap(s *State, reach time.Duration) time.Duration {
+	params, gap := &s.registry.Params, s.LeastGap()
+	long := max(params.SlotInterval(), tripsToReport*reach/time.Duration(params.TurnsToWithdraw(wire.Place{}, 0, 0).Silent))
 	for _, g := range b.unsettled {
-		if owed := g.repayment(s); owed > gap && g.waits(s) {
+		interval := params.SlotInterval()
+		if long > interval && (s.Slot >= g.slot+params.Patience || g.lacksReport(s)) {
+			interval = long
+		}
+		if owed := g.repayment(s, interval); owed > gap && g.waits(s) {
 			gap = owed
 		}
 	}
 	for _, slot := range s.lateFor() {
 		if at, found := slices.BinarySearchFunc(b.groups, slot, func(g *group, slot wire.Slot) int { return cmp.Compare(g.slot, slot) }); found {
-			gap = max(gap, b.groups[at].repayment(s))
+			gap = max(gap, b.groups[at].repayment(s, long))
 		}
 	}
 	return gap
 }
 
 // repayment is the gap after a slot that a group needs if it still waits.
-func (g *group) repayment(s *State) time.Duration {
+func (g *group) repayment(s *State, interval time.Duration) time.Duration {
 	params := &s.registry.Params
-	interval, quick := params.SlotInterval(), max(params.Patience/UsualTrain, 2*UsualTrain)
+	quick := max(params.Patience/UsualTrain, 2*UsualTrain)
 	age := s.Slot + 1 - g.slot
 	if g.slot+quick > s.Slot || age > params.Deadline {
 		return 0

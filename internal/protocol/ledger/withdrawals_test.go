@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,7 +135,7 @@ func TestATurnToWithdrawComesNoSoonerInQuickSlots(t *testing.T) {
 	params, s := l.Network.Params, l.State
 	turn := params.TurnsToWithdraw(wire.Place{Slot: s.Slot}, 2, 2).Silent
 	for s.Slot <= turn {
-		_, s = ledger.NewDraft(s, s.View+1, s.Time.Add(bundles.Gap(s))).Seal(nil, wire.InTurn)
+		_, s = ledger.NewDraft(s, s.View+1, s.Time.Add(bundles.Gap(s, 0))).Seal(nil, wire.InTurn)
 	}
 	require.Greater(t, s.Time.Std().Sub(l.State.Time.Std()), 15*params.SlotInterval(), "though the bundle has no verdict at all")
 
@@ -142,5 +143,31 @@ func TestATurnToWithdrawComesNoSoonerInQuickSlots(t *testing.T) {
 	for l.State.Slot < turn {
 		l.Next()
 	}
-	require.Equal(t, params.LeastGap(), bundles.Gap(l.State), "a chain that has reported slows nothing")
+	require.Equal(t, params.LeastGap(), bundles.Gap(l.State, time.Second), "a chain that has reported slows nothing")
+}
+
+func TestFarApartEachTurnToWithdrawLeavesAWorkingChainTheTimeToReport(t *testing.T) {
+	const reach = 160 * time.Millisecond
+	l := pooltest.New(t, defaultParams)
+	l.Submit(l.Certificate(wire.Lane{}, 0, ledger.LeastLegBytes, 1, 2))
+	l.Next()
+	params, place := l.Network.Params, wire.Place{Slot: l.State.Slot}
+	turns := params.TurnsToWithdraw(place, 2, 0)
+	took := func(bundles *ledger.Bundles, from, to wire.Slot) time.Duration {
+		times := map[wire.Slot]wire.Time{l.State.Slot: l.State.Time}
+		for s := l.State; s.Slot <= to; times[s.Slot] = s.Time {
+			_, s = ledger.NewDraft(s, s.View+1, s.Time.Add(max(bundles.Gap(s, reach), params.SlotInterval()))).Seal(nil, wire.InTurn)
+		}
+		return times[to+1].Std().Sub(times[from].Std())
+	}
+	var silent, waiting ledger.Bundles
+	silent.Expect(l.State, []wire.ChainID{2})
+	require.Greater(t, took(&silent, place.Slot, turns.Silent), 7*reach/2)
+
+	// The second chain reports on the slot, but its leg waits for a key for as long as it may.
+	l.Report(wire.Report{Chain: 1, Slot: place.Slot, Verdicts: []wire.Verdict{{Place: place, Chains: []wire.ChainID{1, 2}}}})
+	l.Report(wire.Report{Chain: 2, Slot: place.Slot})
+	parent := l.State
+	waiting.Observe(parent, &l.Next().Block)
+	require.Greater(t, took(&waiting, place.Slot+params.LegWait(), turns.Stalled), 4*reach)
 }

@@ -35,9 +35,9 @@ func (b *openBundles) Expect(s *ledger.State, voting []wire.ChainID) {
 	b.all.Expect(s, voting)
 }
 
-func (b *openBundles) Gap(s *ledger.State) time.Duration {
+func (b *openBundles) Gap(s *ledger.State, reach time.Duration) time.Duration {
 	if b.after != s {
-		b.after, b.gap = s, b.all.Gap(s)
+		b.after, b.gap = s, b.all.Gap(s, reach)
 	}
 	return b.gap
 }

@@ -24,7 +24,7 @@ func (p *pacemaker) dateAfter(parent *candidate, pause time.Duration, now time.T
 // schedule works out when a view's block is due, and returns its time and whether this node, if it leads, should propose
 // it now. owed says that the engine needs a block, whatever the pool holds.
 func (p *pacemaker) schedule(r *round, parent *candidate, owed, leads bool, now time.Time) (at wire.Time, proposes bool) {
-	gap := p.trains.bundles.Gap(parent.state)
+	gap := p.trains.bundles.Gap(parent.state, p.leaders.reach)
 	r.verdicts = false
 	if c := p.called(r, parent, leads, now); !c.by.IsZero() {
 		at = max(p.clock.time(now.Add(-p.datesBack(now))), parent.state.Time.Add(gap))

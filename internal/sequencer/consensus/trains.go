@@ -102,7 +102,7 @@ func (p *pacemaker) endsTrain(last *candidate) time.Time {
 // hasRoom reports whether a beat has room for a further slot. Far apart, a bundle stays open for so many slots that it has not,
 // or the bundle's patience would shrink.
 func (p *pacemaker) hasRoom(s *ledger.State) bool {
-	return p.mode != far && 2*p.trains.bundles.Gap(s) <= p.cfg.Network.Params.SlotInterval()
+	return p.mode != far && 2*p.trains.bundles.Gap(s, p.leaders.reach) <= p.cfg.Network.Params.SlotInterval()
 }
 
 // owes reports whether the block after parent still lacks a verdict that a chain is about to give.

@@ -290,7 +290,10 @@ func (r *run) read(req gateway.ReadRequest, chains []wire.ChainID, done func(*ga
 			told := from()
 			told.unchecked = req.Verifies
 			err := r.client.hearRead(told, req, reply, sent)
-			if r.client.expects(told, err, chains, "read"); err == nil {
+			takenBack := func(chain wire.ChainID) bool { return r.client.network.Takebacks(chain).Cover(req.Slot) }
+			if req.Mode == gateway.ReadExactly && slices.ContainsFunc(chains, takenBack) { // the libraries do not ask for it
+				r.holds(lostStaysLost, err != nil, "a client believes a reading of slot %d, which has been run again", req.Slot)
+			} else if r.client.expects(told, err, chains, "read"); err == nil {
 				done(reply)
 			}
 		})

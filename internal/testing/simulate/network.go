@@ -210,8 +210,9 @@ func (r *run) add(id wire.NodeID, l *liar) *machine {
 		}
 		return start(cfg)
 	})
-	m.Crowded, m.Busy = r.result.Seed%5 == 0, r.result.Seed%5 == 1 // so that the beat grows, and trains are thrifty
-	m.Occupied = r.result.Seed%5 == 2                              // or executors catch up at their slow pace
+	// A third of the seeds are crowded, so that the beat grows. In a fifth trains are thrifty, and in a fifth executors catch up at their slow pace.
+	load := r.result.Seed % 15
+	m.Crowded, m.Busy, m.Occupied = load%5 == 0 || load == 3 || load == 4, load%5 == 1, load%5 == 2
 	if id.Role == wire.RoleExecutor && r.isShared(r.Network.Member(id).Key) {
 		m.Key = r.successors[r.Network.Member(id).Key]
 	}

@@ -36,6 +36,7 @@ type finalLog struct {
 	twins        map[wire.ChainID]*twin
 	values       map[ballot][]uint64    // in the first verdict that counts
 	placesOnLiar map[wire.ID]wire.Place // of the first well-formed entries of the lying chain
+	lastReports  map[wire.ChainID]admitted
 	packed       packedLog
 }
 
@@ -51,7 +52,7 @@ func newFinalLog(r *run) *finalLog {
 		run: r, state: ledger.Genesis(r.Network), proposed: map[sig.Hash]*wire.Proposal{},
 		undecided: map[wire.Slot][]sig.Hash{}, shards: map[sig.Hash][]wire.IndexedShard{}, twins: map[wire.ChainID]*twin{},
 		values: map[ballot][]uint64{}, everProposed: map[sig.Hash]*wire.Proposal{}, overviews: map[wire.Slot]*wire.ProvenSlice{},
-		placesOnLiar: map[wire.ID]wire.Place{}, packed: packedLog{through: map[uint8]wire.Slot{}},
+		placesOnLiar: map[wire.ID]wire.Place{}, lastReports: map[wire.ChainID]admitted{}, packed: packedLog{through: map[uint8]wire.Slot{}},
 	}
 }
 
@@ -102,6 +103,7 @@ func (l *finalLog) finalize(slot wire.Slot, hash sig.Hash) {
 	}
 	l.state, l.finalAt = next, append(l.finalAt, l.Elapsed())
 	l.notePacks(block)
+	l.checkCasts(entry)
 	if l.noteValues(block); l.rollout != nil {
 		l.rollout.checkSwitches(block)
 	}
@@ -271,6 +273,7 @@ func (t *twin) follow(entry *ledger.Entry, signedOn []wire.Basis) {
 	t.checkRescue(out)
 	t.checkAlarms(out)
 	t.noteErrands(out)
+	t.checkWithdrawals(out.Report)
 	if record, _ := t.replica.Commitment.Add(out, changes); record != nil { // memory cannot fail
 		t.roots, t.records[slot] = append(t.roots, record.SlotRoot), record
 	}
