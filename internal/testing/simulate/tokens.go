@@ -93,6 +93,7 @@ func newTokens(version uint32) *app.Application {
 		})
 	declareErrands(a)
 	app.Scheduled(a, callRing, "Emits its arguments.", ringAlarm)
+	a.LetSessionsSchedule(callRing)
 	app.Query(a, queryState, "Returns everything.", func(view *app.View, _ app.None) (s state, _ error) {
 		for key := range s.Counters {
 			s.Counters[key] = counters.Get(view, uint8(key))
