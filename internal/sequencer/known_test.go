@@ -1,14 +1,12 @@
 package sequencer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 // A node finds its copy only by dialling its own address. Here the two reach their peers, and not each other.
@@ -31,7 +29,7 @@ func TestTwoCopiesOfASequencerThatCannotMeetBothSignAndSplitNoLog(t *testing.T) 
 // Its links lag by different amounts, so it asks for what is still on its way, and the answers use up the room to spare.
 func TestASequencerGetsBackInStepOnALineWithLittleToSpare(t *testing.T) {
 	if t.Parallel(); testing.Short() {
-		t.Skip("it runs for 13 simulated seconds")
+		t.Skip("it runs for 17 simulated seconds")
 	}
 	c := newCluster(t, 1, 7)
 	c.gateway.sending = true
@@ -44,10 +42,11 @@ func TestASequencerGetsBackInStepOnALineWithLittleToSpare(t *testing.T) {
 	c.Run(2 * time.Second)
 	victim.Bandwidth = needed + needed/10
 	c.start(victim)
-	c.Run(8 * time.Second)
-	var broken error
-	if lag := float64(c.gateway.follower.Head()) - c.metric(victim, "slot"); lag > 10 {
-		broken = fmt.Errorf("it is %v slots behind", lag)
+	lag := func() float64 { return float64(c.gateway.follower.Head()) - c.metric(victim, "slot") }
+	c.Run(5 * time.Second)
+	for range 7 {
+		require.Less(t, lag(), 50.0)
+		c.Run(time.Second)
 	}
-	knownbug.Shows(t, broken)
+	require.LessOrEqual(t, lag(), 10.0)
 }

@@ -79,6 +79,9 @@ func TestALeaderThatSpoilsItsViewsLosesTheLead(t *testing.T) {
 	blocks = 0
 	c.Run(10 * time.Second)
 	require.Zero(t, blocks)
+	for _, n := range c.sequencers {
+		require.Zero(t, c.metric(n, "nullify_votes_total", "deposed"), "an honest leader was held to be slow")
+	}
 }
 
 // Two are dead. The votes for a block are lost, and so is the block that the next leader has built on it. That leader alone abandons the

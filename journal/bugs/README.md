@@ -735,6 +735,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
 - [Votes cast ahead let fast clocks move the log](votes-ahead-let-fast-clocks-move-the-log.md)
 - [A new warden with a full volume stopped for good, and blamed a recovery](warden-blames-a-recovery.md)
+- [After a liar's failed view, honest leaders were deposed in turn](wary-leader-was-deposed.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
 - [A watch "from now" gave the past](watch-from-now-gives-the-past.md)
 - [A lying gateway could leave outcomes out of a filtered watch](watch-leaves-outcomes-out.md)

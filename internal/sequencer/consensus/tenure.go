@@ -87,7 +87,8 @@ func (t *tenure) led(member uint8, late, reach time.Duration, now time.Time) {
 func (p *pacemaker) keepsPace(view wire.View, r *round, parent *candidate) time.Time {
 	reach := p.leaders.reach
 	at := latest(parent.seen.Add(max(max(r.pause, p.interval())*5/4, 2*reach/time.Duration(p.depth()))), p.urgentSince.Add(reach))
-	if p.wary() || parent.state.View+1 != view { // it has waited for the view before to end
+	// It has waited for the view before to end. After a failed one, those who saw votes spent on it cast none ahead, whatever this node saw.
+	if p.wary() || parent.state.View+1 != view || (p.lastNullified != 0 && view <= p.lastNullified+p.depth()+1) {
 		at = latest(at, p.entered.Add(reach))
 	}
 	return at

@@ -1,0 +1,14 @@
+# After a liar's failed view, honest leaders were deposed in turn
+
+**Found by** a test of ordering, which failed when its timing shifted. It then turned out to fail at 1 seed of 16 before that change, and at 6 after it.
+
+**How it showed.** Across regions, a leader showed its blocks to too few and lost the lead. Its honest successor was deposed ten views later, and so was the next. For about two seconds every view then failed, and the liar led again.
+
+**Cause.** Whoever sees votes spent on a failed view casts none ahead for the next ten, so those take a round trip each. Only the members who were shown the liar's block had seen that. The others held the slow views against the new leader,
+and deposing it made another failed view that only some saw votes in.
+
+**Fix.** For ten views after any failed one, every member allows a leader a round trip for each.
+
+**Cost.** A lying leader can dawdle for those ten views without blame, as it already could if all had seen the votes.
+
+**Test.** `TestALeaderThatSpoilsItsViewsLosesTheLead` now also requires that nobody is deposed. It passes at all of 16 seeds.
