@@ -1,12 +1,16 @@
 package gateway_test
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -120,4 +124,36 @@ func (w *world) onSequencers(do func(*sim.Node)) {
 			do(n)
 		}
 	}
+}
+
+// A gateway that hears of slots late sends its certificates to members whose turns have passed.
+func TestInALargeCommitteeACertificateReachesALeaderThoughItsGatewayHearsLate(t *testing.T) {
+	w := newLargeWorld(t)
+	const late = 130 * time.Millisecond
+	sent, longest := map[sig.Hash]time.Duration{}, time.Duration(0)
+	w.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Certificate:
+			sent[m.Header.Root()] = cmp.Or(sent[m.Header.Root()], w.Elapsed())
+		case *wire.Proposal:
+			for i := range m.Block.Body.Batches {
+				root := m.Block.Body.Batches[i].Header.Root()
+				if at := sent[root]; at > 0 {
+					longest, sent[root] = max(longest, w.Elapsed()-at), -1
+				}
+			}
+		}
+		if from.ID.Role == wire.RoleSequencer && to.ID.Role == wire.RoleGateway {
+			w.After(late, func() { to.Deliver(from.ID, m) })
+			return nil
+		}
+		return m
+	}
+	served, _ := split(w.stream(500*time.Millisecond, 16*time.Millisecond, add(1), add(2)))
+	w.commits(5*time.Second, served...)
+	var broken error
+	if longest > 4*w.Network.Params.SlotInterval() {
+		broken = fmt.Errorf("a certified batch has waited %v for its block", longest)
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -144,4 +146,33 @@ func TestADeposedLeaderThatTheOthersKeepNamingGivesIn(t *testing.T) {
 	c.Run(4 * time.Second)
 	led := c.proposers(2 * time.Second)
 	require.Len(t, slices.DeleteFunc(slices.Clone(led), func(slots int) bool { return slots == 0 }), 1, "the lead travels: %v", led)
+}
+
+// It proposes on time, but hears of a batch only when a voter passes that on as left out.
+func TestALeaderThatKeepsThePaceCannotDelayEveryBatch(t *testing.T) {
+	c := loaded(t)
+	c.spreadOut()
+	medianWait := func() time.Duration {
+		var waits []time.Duration
+		for range 5 {
+			goal, began := c.gateway.sent+1, c.Elapsed()
+			c.await(5*time.Second, "a batch", func() bool { return c.gateway.ordered >= goal })
+			waits = append(waits, c.Elapsed()-began)
+		}
+		slices.Sort(waits)
+		return waits[len(waits)/2]
+	}
+	usual, liar := medianWait(), c.sequencers[0]
+	c.tamper = func(_, to *sim.Node, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Certificate); ok && to == liar {
+			return nil
+		}
+		return m
+	}
+	c.Run(3 * time.Second)
+	var broken error
+	if wait := medianWait(); wait > usual+4*hop {
+		broken = fmt.Errorf("a batch waits %v, where it waited %v", wait, usual)
+	}
+	knownbug.Shows(t, broken)
 }

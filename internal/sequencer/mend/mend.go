@@ -12,7 +12,7 @@ import (
 )
 
 // maxHashedBytes ends a search after a minute or so.
-const maxHashedBytes = 32 << 30
+var maxHashedBytes = 32 << 30
 
 // Source names the section that has a withdrawal's header.
 type Source struct {

@@ -36,6 +36,8 @@ type Node struct {
 	Network *wire.Network
 	// Knows are the newest rules of the program that it starts, unless they are zero. A made-up version runs as the real newest.
 	Knows wire.Rules
+	// UpgradePatience is as in node.Config.
+	UpgradePatience time.Duration
 
 	Skew     time.Duration // added to its clock
 	Jump     time.Duration // added to its wall clock alone, as when that is set
@@ -100,7 +102,8 @@ func (n *Node) Start() error {
 		Env: l, Self: n.ID, Key: n.Key, Network: l.network,
 		FS: errorfs.Wrap(n.Disk.FS, errorfs.InjectorFunc(l.beforeDiskOp)), Dir: Dir, OpenStore: n.Disk.openStore,
 		Archiving: n.Archiving, LostSlots: n.LostSlots, Zone: n.Zone, Log: n.logger(), Metrics: n.Metrics,
-		Crowded: func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy && !n.Occupied },
+		UpgradePatience: n.UpgradePatience,
+		Crowded:         func() bool { return n.Crowded }, Spare: func() bool { return !n.Crowded && !n.Busy && !n.Occupied },
 		Slack: func() bool { return !n.Crowded && !n.Busy },
 	})
 	if l.over() {
