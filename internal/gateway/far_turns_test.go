@@ -14,7 +14,8 @@ import (
 	"harborline.example/harborline/internal/testing/sim"
 )
 
-func trade(chain wire.ChainID) call { return call{chain: chain, method: "trade"} }
+// tradeOnFirst holds the first chain's one book.
+var tradeOnFirst = call{chain: 1, method: "trade"}
 
 // newFarRegions has the default deadlines, and a signer for each submission.
 func newFarRegions(t *testing.T, hop time.Duration) *world {
@@ -55,7 +56,7 @@ func TestAcrossRegionsAChainThatHasToFetchLosesNoBundleForWhichOthersWait(t *tes
 			w := newFarRegions(t, hop)
 			w.losePushesTo(2)
 			for range 3 {
-				holder, waiter := w.send(trade(1), add(2)), w.send(trade(1))
+				holder, waiter := w.send(tradeOnFirst, add(2)), w.send(tradeOnFirst)
 				require.Equal(t, wire.Committed, w.causeOf(holder))
 				require.Equal(t, wire.Committed, w.causeOf(waiter))
 				w.Run(time.Second)
@@ -75,7 +76,7 @@ func TestAChainThatIsFarFromNearSequencersLosesNoBundleForWhichOthersWait(t *tes
 	}
 	w.Run(3 * time.Second)
 	w.losePushesTo(2)
-	holder, waiter := w.send(trade(1), add(2)), w.send(trade(1))
+	holder, waiter := w.send(tradeOnFirst, add(2)), w.send(tradeOnFirst)
 	require.Equal(t, wire.Committed, w.causeOf(waiter))
 	var broken error
 	if cause := w.causeOf(holder); cause != wire.Committed {

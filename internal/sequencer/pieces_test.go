@@ -241,7 +241,9 @@ func TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces(t *testing.T) {
 	c.await(time.Minute, "two closed segments, and a piece of the next", openHasPieces)
 	kill(c.sequencers...)
 	lost := fmt.Sprintf("/%010d", len(filesIn(archive, "slots/0")))
-	maps.DeleteFunc(archive.Files, func(name string, _ []byte) bool { return strings.HasPrefix(name, "slots") && strings.Contains(name, lost) })
+	maps.DeleteFunc(archive.Files, func(name string, _ []byte) bool {
+		return strings.HasPrefix(name, "slots") && strings.Contains(name, lost)
+	})
 	victim.Wipe()
 	broken := errors.New("the restore leaves out later slots without a word")
 	cfg := node.Config{Self: victim.ID, Network: c.Network.Clone(), FS: victim.Disk.FS, Dir: sim.Dir, Archiving: victim.Archiving}
