@@ -43,6 +43,12 @@ Nothing changes for a group that never grew.
 ## What it leaves
 
 Batches that no pack has stay on the first seats: those in the range of a lost slot, and those that were saved from a pack which is lost for good. No node then says that it holds the past, so `status` and the guard go on counting the earlier sizes.
+`TestAGrownGroupSpreadsTheBatchesBesideLostSlots` shows it. Ending lots at the edges of the lost slots would pack their neighbours, but not those of an empty pack that is ordered already. I did not try it.
+
+## Checks
+
+Beside the tests, 400 seeds of the simulator ran with a passing change that grew storage in each storm. In 129 a grown group's past then had to reach every sound node, and to bear the present margin, and it did.
+One other seed failed, with no growth in it: a timeout after dropped blocks across regions. On real processes a group that had grown from 4 to 12 was also restored, once, without the archives of its first 4 nodes and one more.
 
 ## Wrong guesses
 
