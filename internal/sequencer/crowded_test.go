@@ -23,3 +23,22 @@ func TestTheBeatGrowsWhenOnlyTheExecutorsAreCrowded(t *testing.T) {
 	c.Run(3 * time.Second)
 	require.Equal(t, wire.MaxStretch*c.Network.Params.SlotInterval(), c.gateway.follower.Interval())
 }
+
+// Their round trip is under a slot, so they are not far. A slot is final in less than the two round trips that are allowed for the links.
+func TestCrowdedMachinesThatKeepUpDoNotStretchSlotsForBeingSomeWayApart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.Apart = func(a, b wire.NodeID) time.Duration {
+		if a == b {
+			return 0
+		}
+		return 4 * ms
+	}
+	c.WorkTime, c.gateway.sending = ms/10, true
+	c.Run(time.Second)
+	for _, n := range c.sequencers {
+		n.Crowded = true
+	}
+	c.Run(2 * time.Second)
+	require.Equal(t, c.Network.Params.SlotInterval().Seconds(), c.metric(c.sequencers[0], "slot_interval_seconds"))
+}

@@ -73,7 +73,7 @@ func (p *pacemaker) committed(c, parent *candidate) {
 		if took = p.cfg.Now().Sub(c.seen) - 2*p.leaders.reach; !p.mode.ahead {
 			took *= finalsPerReport
 		}
-		took = min(took, wire.MaxStretch*p.cfg.Network.Params.SlotInterval())
+		took = min(max(took, 0), wire.MaxStretch*p.cfg.Network.Params.SlotInterval()) // a wish has no sign
 	}
 	p.crowding.needed += (took - p.crowding.needed) / wishTrains
 	p.crowding.balance = min(max(p.crowding.balance, -1), 1) // a train without reports says nothing new
