@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/quirk"
 )
@@ -68,7 +67,7 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 				continue
 			}
 		}
-		if err := storeHeirs(ctx, heirs); err != nil {
+		if err := storeHeirs(ctx, heirs, !quirk.Of(ctx).OwnersBequeath); err != nil {
 			return None{}, err
 		}
 		given = append(given, heirs.Account)
@@ -85,68 +84,6 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 	return None{}, nil
 }
 
-// Heritage is what a host knows of the keys that an open chain may inherit.
-type Heritage struct {
-	Witness ChainID // the older chain that must confirm them, or 0
-	// OnlySource says that keys in the genesis data can have come from no other chain.
-	OnlySource bool
-	// InGenesis returns the keys that the chain's genesis data gave an account. Like a Host's methods, it halts if it cannot tell.
-	InGenesis func(Account) (_ authority.Heirs, listed bool)
-}
-
-var errNoWitness = ErrNotAuthorized.Withf(`an open chain takes keys only on the older chain's word: use this release's "harborline chain inherit"`)
-
-// mayInherit wants the older chain's answer for the keys. It reports whether they would be news to an account that has never changed
-// its keys here: one without an entry, or with the very keys that the genesis data gave it. Those give way only to
-// the chain that they came from, since any other may hold staler ones, and never to a first key that they have retired.
-func mayInherit(ctx *Context, heirs authority.Heirs) (bool, error) {
-	stored := ctx.getOwn(authority.EntryKey(heirs.Account))
-	if quirk.Of(ctx).OwnersBequeath {
-		return stored == nil, nil
-	} else if ctx.heritage == nil || !slices.Contains(ctx.chains, ctx.heritage.Witness) {
-		return false, errNoWitness
-	}
-	var confirmed sig.Hash
-	if err := ctx.ReceiveAnswer(ctx.heritage.Witness, authority.HeirsQuery, KeyHolder{heirs.Account}, &confirmed); err != nil {
-		return false, err
-	} else if confirmed != heirs.Digest() {
-		return false, ErrNotAuthorized.Withf("the older chain has other keys for %s", heirs.Account)
-	} else if stored == nil {
-		return !heirs.AreFirstKey(), nil
-	}
-	now := authority.Decode(heirs.Account, stored)
-	if !ctx.heritage.OnlySource || revivesFirstKey(&now, heirs) {
-		return false, nil
-	}
-	first, listed := ctx.heritage.InGenesis(heirs.Account)
-	return listed && hasOnly(&now, first) && !hasOnly(&now, heirs), nil
-}
-
-// revivesFirstKey reports whether heirs give a retired first key a role that an entry denies it.
-func revivesFirstKey(entry *authority.Entry, heirs authority.Heirs) bool {
-	has := entry.Find(heirs.Account).Role
-	return has != authority.Owner && slices.ContainsFunc(grantsOf(heirs), func(g Grant) bool {
-		return g.Key == heirs.Account && g.Role != roles[has]
-	})
-}
-
-// hasOnly reports whether an entry has the grants that storeHeirs would give it.
-func hasOnly(entry *authority.Entry, heirs authority.Heirs) bool {
-	return slices.EqualFunc(entry.Grants, grantsOf(heirs), func(has authority.Grant, g Grant) bool {
-		return has.Key == g.Key && roles[has.Role] == g.Role
-	})
-}
-
-// digestHeirs is authority.HeirsQuery. An account without an entry says nothing, since its first key may have been replaced elsewhere.
-func digestHeirs(v *View, h KeyHolder) (sig.Hash, error) {
-	stored := v.getOwn(authority.EntryKey(h.Account))
-	if stored == nil {
-		return sig.Hash{}, ErrBadArguments.Withf("%s has never changed its keys on this chain", h.Account)
-	}
-	entry := authority.Decode(h.Account, stored)
-	return entry.Heirs(h.Account).Digest(), nil
-}
-
 // inheritKeys stores the keys that genesis data has from an older chain, and returns the application's part of the data.
 func inheritKeys(ctx *Context, data []byte) ([]byte, error) {
 	if quirk.Of(ctx).NoHeirs {
@@ -154,7 +91,7 @@ func inheritKeys(ctx *Context, data []byte) ([]byte, error) {
 	}
 	list, rest, err := authority.CutHeirs(data)
 	for _, heirs := range list {
-		if err := storeHeirs(ctx, heirs); err != nil {
+		if err := storeHeirs(ctx, heirs, false); err != nil {
 			return nil, fmt.Errorf("the inherited keys of %s: %w", heirs.Account, err)
 		}
 	}
@@ -171,11 +108,15 @@ func grantsOf(heirs authority.Heirs) (grants []Grant) {
 	return grants
 }
 
-func storeHeirs(ctx *Context, heirs authority.Heirs) error {
+func storeHeirs(ctx *Context, heirs authority.Heirs, marked bool) error {
 	if len(heirs.Owners)+len(heirs.Recovery) > authority.MaxKeys {
 		return errManyKeys
 	}
 	before, e := ctx.keysOf(heirs.Account), keyEdit{ctx: ctx}
+	if marked { // the sessions end too, since a replaced key may have granted them
+		e.Entry = authority.Entry{Grants: slices.Clone(before.Grants), Ended: before.Ended, Inherited: true}
+		e.remove(func(authority.Grant) bool { return true })
+	}
 	for _, g := range grantsOf(heirs) {
 		if err := e.add(g); err != nil {
 			return err

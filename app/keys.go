@@ -159,6 +159,7 @@ func (p *program) setKeys(ctx *Context, change KeyChange) (done KeysChanged, _ e
 	if actor != authority.Recovery && !keepsRecovery(&before, &e.Entry) {
 		return done, ErrNotAuthorized.Withf("only a recovery key may change the account's recovery keys")
 	}
+	e.Inherited = before.Inherited && slices.EqualFunc(controlOf(&before), controlOf(&e.Entry), sameGrant)
 	grantsSession := slices.ContainsFunc(change.Add, func(g Grant) bool { return g.Role == SessionKey })
 	return done, e.store(ctx.signer, &before, !grantsSession && !quirk.Of(ctx).NoRoomForKeys)
 }

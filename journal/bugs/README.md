@@ -307,6 +307,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The indexer took its PostgreSQL connection to be its own, and to end with it](indexer-relies-on-its-connection.md)
 - [`chain inherit` gave an account back to its retired first key](inherit-brings-a-retired-key-back.md)
 - [`chain inherit` left a replaced key in place, and let a chain's owner take accounts](inherit-leaves-a-replaced-key.md)
+- [`chain inherit` left replaced keys at work, and its false calls hindered accounts](inherited-keys-never-gave-way.md)
 - [A transfer failed as `insufficient` after the credit that covered it](insufficient-after-a-credit.md)
 - [An interrupted watch looked complete](interrupted-watch-exits-0.md)
 - [Arguments arrived as other values than were signed](json-changes-values.md)

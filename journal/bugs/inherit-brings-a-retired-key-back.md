@@ -14,6 +14,6 @@
 | the witness shows that it once had those keys | its state keeps no past keys |
 | the owner names the source | it could choose a chain with a stale key |
 
-**Cost.** With several earlier chains, a replaced key of the genesis data stays until the account changes it there, as in 0.6.0.
+**Cost.** With several earlier chains, a replaced key of the genesis data stayed, until [a later fix](inherited-keys-never-gave-way.md).
 
-**Tests.** `TestKeysOfTheGenesisDataStayIfTheyMayHaveComeFromAnotherChain` and `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` in `resolve`, and `TestKeysOfTheGenesisDataGiveNoWayToAChainThatMayNotBeTheirSource` in `cli`.
+**Tests.** `TestKeysOfTheGenesisDataGiveWayOnceEachPossibleSourceAgrees` and `TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys` in `resolve`, and `TestKeysOfTheGenesisDataGiveWayOnlyIfAllTheirPossibleSourcesAgree` in `cli`.

@@ -29,7 +29,7 @@ These were settled by argument.
 
 **What is left.** A closed chain takes its owner's word, as it does for its genesis data: nobody can have used it yet, and its executors need not run. An owner who keeps its chain on version 6 keeps the old power until the switch.
 An account that has changed its keys, and then changed them back to exactly those of the genesis data, counts as unchanged.
-Keys that `_inherit` has written count as changed, since nothing marks them: `TestInheritedKeysGiveWayToThoseThatReplacedThem` is expected to fail.
+Keys that `_inherit` had written counted as changed, until [a later fix](inherited-keys-never-gave-way.md).
 
 **A near miss.** Calls that are run ahead on other goroutines are set up without their method's name. Such a guess of `_inherit` would have lacked both facts, so it is never guessed.
 

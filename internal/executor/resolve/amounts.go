@@ -44,7 +44,7 @@ func (c *Chain) invocation(it *item, in setting, sees basis) app.Invocation {
 	run.Chains, run.Decider, run.Straddles = it.chains, it.decider, it.place.Slot < c.cfg.Sixth && c.slot >= c.cfg.Sixth
 	run.Forfeits, run.Doubted = c.heedsErrandsInForfeit(), it.doubted
 	if c.bequeaths(it) {
-		run.Heritage = &app.Heritage{Witness: c.cfg.Witness, OnlySource: c.cfg.OnlySource, InGenesis: c.heirsInGenesis}
+		run.Heritage = &app.Heritage{Witness: c.cfg.Witness, OtherSources: c.cfg.OtherSources, InGenesis: c.heirsInGenesis}
 	}
 	if a := it.agent; a != nil {
 		run.Signer, run.Key, run.Session, run.Limited = a.account, a.key, a.role.IsSession(), a.role == authority.LimitedSession

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/executor/resolve"
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/inherit"
@@ -96,7 +97,6 @@ func newOpenStory(t *testing.T, edit func(*resolve.Config), first ...authority.H
 		if c.Chain != 1 {
 			return
 		}
-		c.OnlySource = true
 		c.Witness, c.GenesisHeirs = witness, func() (map[app.Account]authority.Heirs, error) {
 			all := map[app.Account]authority.Heirs{}
 			for _, heirs := range first {
@@ -128,16 +128,28 @@ func (s *story) confirming(from wire.ChainID, heirs authority.Heirs) *submission
 	return s.claiming(from, heirs, heirs)
 }
 
+// inherits has the witness confirm keys twice, as the command does.
+func (s *story) inherits(heirs authority.Heirs) {
+	s.t.Helper()
+	for range 2 {
+		require.Empty(s.t, s.ends(s.confirming(witness, heirs)))
+	}
+}
+
 // claiming asks for one list of keys to be confirmed, and sends another.
 func (s *story) claiming(from wire.ChainID, confirmed, sent authority.Heirs) *submission {
+	return s.asking(from, confirmed.Account, confirmed.Digest(), sent)
+}
+
+func (s *story) asking(from wire.ChainID, account app.Account, answer sig.Hash, sent authority.Heirs) *submission {
 	sub := s.send(founder, from, legs{1: nil, from: nil})
-	sub.header.Messages = []wire.LegMessage{{From: from, To: 1, Data: inherit.Answer(confirmed)}}
+	sub.header.Messages = []wire.LegMessage{{From: from, To: 1, Data: inherit.Answer(account, answer)}}
 	sub.id, sub.scripts[from] = sub.header.ID(), script{Ops: []op{set(0, 1)}} // which tells the legs apart
 	asking, _ := json.Marshal(sub.scripts[from])
 	sub.edit = func(l *wire.Leg) {
 		if bytes.Equal(l.Args, asking) {
 			l.Signer, l.Method = app.Account{99}, app.AnswerCall
-			l.Args, _ = json.Marshal(app.Question{To: 1, Query: authority.HeirsQuery, Args: app.KeyHolder{Account: confirmed.Account}})
+			l.Args, _ = json.Marshal(app.Question{To: 1, Query: authority.HeirsQuery, Args: app.KeyHolder{Account: account}})
 		} else {
 			l.Method = authority.Inherit
 			l.Args, _ = json.Marshal(authority.Bequest{Total: 1, Heirs: []authority.Heirs{sent}})
@@ -190,6 +202,7 @@ func TestAnOpenChainsOwnerCannotTakeAnAccount(t *testing.T) {
 	require.Equal(t, app.ErrNotAuthorized.Code, s.ends(s.claiming(witness, ownedBy(1, 7), ownedBy(1, founder))))
 	require.Equal(t, app.ErrMessages.Code, s.ends(s.claiming(witness, ownedBy(1, 7), ownedBy(2, 7))))
 	require.NotEmpty(t, s.ends(s.confirming(witness, ownedBy(3, 3))), "the older chain knows nothing of it, so its first key stays retired")
+	require.Equal(t, app.ErrNotAuthorized.Code, s.ends(s.asking(witness, app.Account{2}, sig.Hash{}, ownedBy(2, founder))))
 	s.requireOwner(1, 1, founder)
 	s.requireOwner(2, 2, founder, 7)
 	s.requireOwner(3, 8, founder, 3)
@@ -202,11 +215,11 @@ func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.
 		s.replaceOn(1, 4, 8, 6)
 		for _, account := range []byte{1, 2, 3, 4} {
 			s.replaceOn(witness, account, account, 7)
-			require.Empty(t, s.ends(s.confirming(witness, ownedBy(account, 7))))
+			s.inherits(ownedBy(account, 7))
 		}
 		s.replaceOn(witness, 10, 10, 8)
 		s.replaceOn(witness, 10, 8, 10)
-		require.Empty(t, s.ends(s.confirming(witness, ownedBy(10, 10))))
+		s.inherits(ownedBy(10, 10))
 		require.NoError(t, s.chains[1].restore(s.slot))
 
 		s.requireOwner(1, 7, 1)
@@ -217,14 +230,28 @@ func TestAnOpenChainInheritsOnlyForAccountsThatNeverChangedTheirKeys(t *testing.
 	}
 }
 
-func TestKeysOfTheGenesisDataStayIfTheyMayHaveComeFromAnotherChain(t *testing.T) {
-	s := newOpenStory(t, func(c *resolve.Config) { c.OnlySource = false }, ownedBy(3, 8))
+func TestKeysOfTheGenesisDataGiveWayOnceEachPossibleSourceAgrees(t *testing.T) {
+	s := newOpenStory(t, func(c *resolve.Config) { c.OtherSources = []wire.ChainID{3, 4} }, ownedBy(3, 8))
 	for _, account := range []byte{1, 3} {
 		s.replaceOn(witness, account, account, 7)
-		require.Empty(t, s.ends(s.confirming(witness, ownedBy(account, 7))))
+		s.inherits(ownedBy(account, 7))
 	}
 	s.requireOwner(1, 7, 1)
 	s.requireOwner(3, 8, 3, 7)
+
+	heirs := ownedBy(3, 7)
+	s.replaceOn(3, 3, 3, 8) // which is the source
+	require.Empty(t, s.ends(s.asking(4, heirs.Account, sig.Hash{}, heirs)))
+	require.NotEmpty(t, s.ends(s.asking(3, heirs.Account, sig.Hash{}, heirs)))
+	require.NotEmpty(t, s.ends(s.claiming(3, ownedBy(3, 8), heirs)))
+	s.inherits(heirs)
+	s.requireOwner(3, 8, 3, 7)
+
+	s.replaceOn(3, 3, 8, 7)
+	require.Empty(t, s.ends(s.confirming(3, heirs)))
+	s.requireOwner(3, 8, 7) // the witness has the last word
+	s.inherits(heirs)
+	s.requireOwner(3, 7, 3, 8)
 }
 
 func TestABequestWaitsForTheOpenCallsOfTheKeysThatItRemoves(t *testing.T) {
@@ -237,6 +264,7 @@ func TestABequestWaitsForTheOpenCallsOfTheKeysThatItRemoves(t *testing.T) {
 			return sub
 		}
 		s.replaceOn(witness, 1, 1, 7)
+		require.Empty(t, s.ends(s.confirming(witness, ownedBy(1, 7))))
 		s.replaceOn(3, 1, 1, key) // which signs the leg there too
 		s.cutOff = 3
 		open := signed(s.bundle(key, 3, add(1, 1)))
@@ -267,17 +295,70 @@ func TestABequestThatAbortsLeavesTheKeysInUse(t *testing.T) {
 	s.requireOwner(1, 1, founder)
 }
 
-func TestInheritedKeysGiveWayToThoseThatReplacedThem(t *testing.T) {
+func TestAFalseBequestHindersNoCall(t *testing.T) {
 	s := newOpenStory(t, nil)
 	s.replaceOn(witness, 1, 1, 7)
 	require.Empty(t, s.ends(s.confirming(witness, ownedBy(1, 7))))
-	s.replaceOn(witness, 1, 7, 8)
-	require.Empty(t, s.ends(s.confirming(witness, ownedBy(1, 8))))
+	s.cutOff = witness
+	s.confirming(witness, ownedBy(1, founder))
+	s.run(2)
+	s.requireOwner(1, 1, founder)
+}
+
+func TestInheritedKeysGiveWayToThoseThatReplacedThem(t *testing.T) {
+	session := app.KeyChange{Add: []app.Grant{{Key: app.Account{9}, Role: app.SessionKey, Methods: []string{"run"}, Expires: timeOf(1000).Std().Unix()}}}
+	for name, c := range map[string]struct {
+		closed      bool
+		change      *app.KeyChange
+		owner, gone byte
+	}{
+		"sent to an open chain":   {false, nil, 8, 7},
+		"sent to a closed one":    {true, nil, 8, 7},
+		"with a session":          {false, &session, 8, 9},
+		"unless they are changed": {false, new(newOwner(6)), 7, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpenStory(t, func(config *resolve.Config) { config.Inherits = c.closed })
+			if s.replaceOn(witness, 1, 1, 7); c.closed {
+				s.requireCommit(s.tx(founder).bequeathing(9, 0, 1, 1, 7))
+			} else {
+				s.inherits(ownedBy(1, 7))
+			}
+			if c.change != nil {
+				s.requireCommit(s.tx(7).changingKeeper(*c.change))
+			}
+			s.replaceOn(witness, 1, 7, 8)
+			s.inherits(ownedBy(1, 8))
+			s.requireOwner(1, c.owner, 1, c.gone)
+		})
+	}
+}
+
+// Version 6 leaves the same state as if the account had named those keys itself.
+func TestKeysThatVersion6HasSentGiveWayToThoseThatReplacedThem(t *testing.T) {
+	s := newOpenStory(t, nil)
+	s.under(6)
+	s.requireCommit(s.tx(founder).bequeathing(9, 0, 1, 1, 7))
+	s.under(wire.NewestRules)
+	s.replaceOn(witness, 1, 1, 8)
+	s.inherits(ownedBy(1, 8))
 	stolen := s.tx(7, set(0, 5)).forKeeper()
 	s.run(1)
 	var broken error
 	if s.reasonOf(stolen).Cause == wire.Committed {
 		broken = errors.New("the replaced key still acts for an account that has never changed its keys on this chain")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestAClosedChainsOwnerCannotTakeAnAccount(t *testing.T) {
+	s := newOpenStory(t, inheriting)
+	s.requireCommit(s.tx(founder).bequeathing(9, 0, 1, 1, founder))
+	taken := s.tx(founder, set(0, 5)).forKeeper()
+	s.run(1)
+	var broken error
+	if s.reasonOf(taken).Cause == wire.Committed {
+		broken = errors.New("the owner's key acts for an account that the older chain knows nothing of")
 	}
 	knownbug.Shows(t, broken)
 }

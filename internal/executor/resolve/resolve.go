@@ -28,30 +28,30 @@ import (
 
 // Config is what a chain's results depend on, apart from its slices.
 type Config struct {
-	Chain      wire.ChainID
-	App        app.Machine   // under the slot's rules
-	Versions   []app.Machine // all that the program has; a leg in a group commits under the one that it ran in
-	Earlier    []app.Machine // those that the chain has left, and whose names stay taken
-	Upgraded   wire.Slot     // in which the chain changed to App's version, or 0 if it started with it
-	Returned   bool          // that change was to a version no higher than one that the chain had run before
-	Repaired   wire.Slot     // in which a repair begins, or 0
-	Repairer   uint32        // the version that the chain runs in that slot, whose steps those are
-	Sixth      wire.Slot     // the first under version 6 of the rules, or 0
-	Params     wire.Params
-	Contended  bool           // as in wire.Chain
-	HoldsFor   []wire.ChainID // as in wire.Chain
-	StateLimit uint64         // as in wire.Chain
-	EVM        wire.EVMOptions
-	DrillEVMID uint64       // as wire.Network gives it
-	DrillBegan wire.Slot    // the first slot with that id, or 0
-	Suspended  bool         // every call that the slot orders aborts
-	Inherits   bool         // it is closed until its owner has sent the keys that its accounts inherit
-	Owner      app.Account  // who may send such keys, or zero if nobody may
-	Witness    wire.ChainID // on whose word it takes such keys once it is open, or 0
-	OnlySource bool         // keys in the genesis data can have come from no other chain
-	Shared     wire.Rules   // that all chains have, if those are older than App's; or else zero
-	Limits     Limits
-	KeyCap     KeyCap
+	Chain        wire.ChainID
+	App          app.Machine   // under the slot's rules
+	Versions     []app.Machine // all that the program has; a leg in a group commits under the one that it ran in
+	Earlier      []app.Machine // those that the chain has left, and whose names stay taken
+	Upgraded     wire.Slot     // in which the chain changed to App's version, or 0 if it started with it
+	Returned     bool          // that change was to a version no higher than one that the chain had run before
+	Repaired     wire.Slot     // in which a repair begins, or 0
+	Repairer     uint32        // the version that the chain runs in that slot, whose steps those are
+	Sixth        wire.Slot     // the first under version 6 of the rules, or 0
+	Params       wire.Params
+	Contended    bool           // as in wire.Chain
+	HoldsFor     []wire.ChainID // as in wire.Chain
+	StateLimit   uint64         // as in wire.Chain
+	EVM          wire.EVMOptions
+	DrillEVMID   uint64         // as wire.Network gives it
+	DrillBegan   wire.Slot      // the first slot with that id, or 0
+	Suspended    bool           // every call that the slot orders aborts
+	Inherits     bool           // it is closed until its owner has sent the keys that its accounts inherit
+	Owner        app.Account    // who may send such keys, or zero if nobody may
+	Witness      wire.ChainID   // on whose word it takes such keys once it is open, or 0
+	OtherSources []wire.ChainID // from which keys in the genesis data can have come too
+	Shared       wire.Rules     // that all chains have, if those are older than App's; or else zero
+	Limits       Limits
+	KeyCap       KeyCap
 	// ForgivenUntil is the last slot that may admit a report of this chain with another fingerprint than this replica's.
 	ForgivenUntil wire.Slot
 	// Forfeit is the slot that admitted a checkpoint by which the chain may have to follow its verdicts now (forfeit.go), or 0.

@@ -116,6 +116,8 @@ type Entry struct {
 	// Ended are the sessions whose allowances have yet to be deleted. Their legs may hold those, so a revocation that deleted one
 	// would have to wait for the key that it revokes. An owner among them is only padding.
 	Ended []Grant
+	// Inherited says that Inherit has named its owners and recovery keys, and the account has not changed them since.
+	Inherited bool
 }
 
 // Decode reads what is stored at an account's EntryKey, which may be nothing. The entry shares its bytes.
@@ -177,6 +179,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	c.Version(entryVersion)
 	codec.List(c, &e.Grants, MaxKeys)
 	codec.List(c, &e.Ended, MaxKeys)
+	c.Mark(1, &e.Inherited)
 }
 
 // Code implements codec.Value.

@@ -18,7 +18,7 @@ const EventInherited = "_inherited"
 // RetirementsQuery takes nothing, and returns the counter at RetiredKey for the whole chain.
 const RetirementsQuery = "_retirements"
 
-// HeirsQuery is a steady query that takes an account, and returns the Digest of what its entry passes on. It fails for an account
+// HeirsQuery is a steady query that takes an account, and returns the Digest of what its entry passes on. That is zero for an account
 // that has no entry. An open chain takes keys only with that answer from the older one, in the same bundle.
 const HeirsQuery = "_heirs"
 
@@ -27,6 +27,9 @@ var (
 	OpenedKey   = prefix + "o"
 	ProgressKey = prefix + "p"
 )
+
+// ConfirmedKey is where an open chain notes which chains have confirmed the keys that an account is about to inherit.
+func ConfirmedKey(account sig.PublicKey) string { return prefix + string(account[:]) + "c" }
 
 // MaxHeirs is the most that one Bequest has. Such a call writes so little that no chain paces it.
 const MaxHeirs = 10

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/authority"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -29,16 +30,16 @@ func Witness(n *wire.Network, chain wire.ChainID) (witness wire.ChainID) {
 	return witness
 }
 
-// OnlySource reports whether keys in a chain's genesis data can have come only from its Witness. Release 0.5.0 took them from any
-// earlier chain that has keys, and did not record which.
-func OnlySource(n *wire.Network, chain wire.ChainID) bool {
+// OtherSources lists the chains besides its Witness from which keys in a chain's genesis data can have come. Release 0.5.0 took them from
+// any earlier chain that has keys, and did not record which.
+func OtherSources(n *wire.Network, chain wire.ChainID) (others []wire.ChainID) {
 	witness := Witness(n, chain)
 	for id := wire.ChainID(1); witness != 0 && id < chain; id++ {
 		if id != witness && !n.RunsEVM(id) {
-			return false
+			others = append(others, id)
 		}
 	}
-	return witness != 0
+	return others
 }
 
 // HeirsOf is authority.Entry's Heirs, by the grants that the older chain lists.
@@ -59,9 +60,9 @@ func Append(list []authority.Heirs, account app.Account, grants []app.Grant) []a
 	return list
 }
 
-// Answer is the message with which the Witness confirms an account's heirs.
-func Answer(heirs authority.Heirs) []byte {
-	return fmt.Appendf(nil, `{"_answer":%q,"args":{"account":"%s"},"field":"","value":"%s"}`, authority.HeirsQuery, heirs.Account, heirs.Digest())
+// Answer is the message with which a chain tells the digest of an account's heirs.
+func Answer(account app.Account, digest sig.Hash) []byte {
+	return fmt.Appendf(nil, `{"_answer":%q,"args":{"account":"%s"},"field":"","value":"%s"}`, authority.HeirsQuery, account, digest)
 }
 
 // Bequests cuts a list that was read at a slot into the arguments of its calls. An empty one has a call too, which opens the chain.

@@ -26,25 +26,31 @@ func (in *Invocation) heirsOn(chain string) (heirs []authority.Heirs, slot clien
 	if err != nil {
 		return nil, 0, err
 	}
+	heirs, err = in.heirsOf(chain, changed, slot)
+	return heirs, slot, err
+}
+
+// heirsOf reads what some accounts pass on, in their order.
+func (in *Invocation) heirsOf(chain string, all []app.Account, slot client.Slot) (heirs []authority.Heirs, _ error) {
 	const perRead = 16
-	for accounts := range slices.Chunk(changed, perRead) {
+	for accounts := range slices.Chunk(all, perRead) {
 		var queries []client.Query
 		for _, account := range accounts {
 			queries = append(queries, client.Query{Chain: chain, Name: app.KeysQuery, Args: app.KeyHolder{Account: account}})
 		}
 		listed, err := in.client.Read(in.ctx, client.ReadOptions{AtLeast: slot}, queries...)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		for i, account := range accounts {
 			var grants []app.Grant
 			if err := listed.Readings[i].Decode(&grants); err != nil {
-				return nil, 0, err
+				return nil, err
 			}
 			heirs = append(heirs, inherit.HeirsOf(account, grants))
 		}
 	}
-	return heirs, slot, nil
+	return heirs, nil
 }
 
 // accountsInGenesis returns those whose keys release 0.5.0 has put into a chain's genesis data.

@@ -28,7 +28,7 @@ func chainInheritCommand() *cobra.Command {
 		Use:   "inherit NAME",
 		Short: "Send a chain the keys that its accounts have on an older one, which opens a new chain",
 		Long: "Send a chain the keys that its accounts have on an older one, as its owner. That opens a new chain. On an open one,\n" +
-			"it gives them to the accounts that have neither changed nor been sent keys there, and the older chain confirms each.\n" +
+			"it gives them to the accounts that have not changed their keys there, and the older chain confirms each.\n" +
 			"The chain's executors must be running.",
 		Example: "  harborline chain inherit tickets",
 		Args:    cobra.ExactArgs(1),
@@ -98,38 +98,98 @@ func (b *bequest) isClosed() bool {
 // bundlesAtOnce stays below the open legs that a chain takes of one signer.
 const bundlesAtOnce = 16
 
-// mend sends each account in a bundle of its own, so that one which keeps changing its keys holds up no other.
+// mend has the older chain confirm each account's keys twice, since only the second time takes any away.
 func (b *bequest) mend() error {
 	in, n := b.in, b.in.client.Network()
-	passes, err := in.passes()
-	if err == nil {
-		err = b.awaitRules()
-	}
-	if err != nil {
+	if err := b.awaitRules(); err != nil {
 		return err
 	}
 	source := n.Chain(b.source).Name
-	heirs, _, err := in.heirsOn(source)
+	all, slot, err := in.heirsOn(source)
 	if err != nil {
 		return fmt.Errorf("reading the keys of %s: %w", source, err)
 	}
-	seeded, err := in.accountsInGenesis(n.Chain(b.chain).Name)
+	present, err := in.heirsOf(n.Chain(b.chain).Name, accountsOf(all), slot)
 	if err != nil {
 		return err
 	}
-	// A first key alone can be news only where the genesis data has named others.
-	heirs = slices.DeleteFunc(heirs, func(h authority.Heirs) bool { return h.AreFirstKey() && !seeded[h.Account] })
-	if b.listed = len(heirs); b.listed == 0 {
+	var heirs []authority.Heirs
+	for i, h := range all {
+		if present[i].Digest() != h.Digest() {
+			heirs = append(heirs, h)
+		} else if h.AreFirstKey() {
+			continue
+		}
+		b.listed++
+	}
+	if len(heirs) == 0 {
 		return nil
 	} else if err := b.makeRoom(inherit.StateBytes(heirs)); err != nil {
 		return err
 	}
+	unsure := b.askOtherSources(heirs, slot)
+	noted, err := b.confirm(b.source, heirs, nil)
+	if err != nil {
+		return err
+	}
+	taken, err := b.confirm(b.source, noted, nil)
+	if err == nil && len(taken) < len(heirs) {
+		err = &failure{
+			Code: b.refusal, exit: exitAborted,
+			Message: "some accounts have not taken their keys, as happens if those change meanwhile: run the command again",
+		}
+	}
+	return cmp.Or(err, unsure)
+}
+
+func accountsOf(heirs []authority.Heirs) (accounts []app.Account) {
+	for _, h := range heirs {
+		accounts = append(accounts, h.Account)
+	}
+	return accounts
+}
+
+// askOtherSources has each chain from which keys of the genesis data may have come say that it has the new ones, or none.
+func (b *bequest) askOtherSources(heirs []authority.Heirs, slot client.Slot) error {
+	in, n := b.in, b.in.client.Network()
+	seeded, err := in.accountsInGenesis(n.Chain(b.chain).Name)
+	if err != nil {
+		return err
+	}
+	heirs = slices.DeleteFunc(slices.Clone(heirs), func(h authority.Heirs) bool { return !seeded[h.Account] })
+	for _, other := range inherit.OtherSources(n, b.chain) {
+		name := n.Chain(other).Name
+		there, err := in.heirsOf(name, accountsOf(heirs), slot)
+		if err != nil {
+			return fmt.Errorf("keys of the genesis data give way only once %s has answered too: %w", name, err)
+		}
+		var agreed []authority.Heirs
+		unknown := map[app.Account]bool{}
+		for i, h := range heirs {
+			if same := there[i].Digest() == h.Digest(); same || there[i].AreFirstKey() {
+				agreed, unknown[h.Account] = append(agreed, h), !same
+			} else {
+				in.note("%s has other keys on %s, so it keeps any that it has from the genesis data.", in.keys.nameOf(h.Account), name)
+			}
+		}
+		if heirs, err = b.confirm(other, agreed, unknown); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirm sends each account in a bundle of its own, so that one which keeps changing its keys holds up no other. The chain is to answer
+// that it has no entry for those that are unknown. It returns those whose bundles have committed.
+func (b *bequest) confirm(by wire.ChainID, heirs []authority.Heirs, unknown map[app.Account]bool) (done []authority.Heirs, _ error) {
+	in := b.in
+	passes, err := in.passes()
 	outcomes := make([]*client.Outcome, len(heirs))
 	group, ctx := errgroup.WithContext(in.ctx)
 	group.SetLimit(bundlesAtOnce)
 	for i := 0; i < len(heirs) && ctx.Err() == nil && err == nil; i++ {
 		var s *client.Submission
-		if s, err = b.confirmed(heirs[i], passes); err == nil {
+		if s, err = b.confirmed(by, heirs[i], unknown[heirs[i].Account], passes); err == nil {
 			group.Go(func() (err error) {
 				ctx, cancel := context.WithTimeout(ctx, in.timeout)
 				defer cancel()
@@ -139,37 +199,33 @@ func (b *bequest) mend() error {
 		}
 	}
 	if err := cmp.Or(group.Wait(), err, in.ctx.Err()); err != nil {
-		return b.explained(err)
+		return nil, b.explained(err)
 	}
-	return b.count(heirs, outcomes)
-}
-
-// count fails if any account was left out.
-func (b *bequest) count(heirs []authority.Heirs, outcomes []*client.Outcome) error {
-	var left []error
 	for i, o := range outcomes {
 		if !o.Committed() {
-			b.in.note("%s was left out: %s", b.in.keys.nameOf(heirs[i].Account), safe(cmp.Or(o.Reason.Detail, o.Reason.Cause.String())))
-			left = append(left, &failure{
-				Code: cmp.Or(o.Reason.Name, o.Reason.Cause.String()), exit: exitAborted,
-				Message: "some accounts have not taken their keys, as happens if those change meanwhile: run the command again",
-			})
+			in.note("%s was left out, for want of the word of %s: %s", in.keys.nameOf(heirs[i].Account), in.client.Network().Chain(by).Name,
+				safe(cmp.Or(o.Reason.Detail, o.Reason.Cause.String())))
+			b.refusal = cmp.Or(o.Reason.Name, o.Reason.Cause.String())
 			continue
 		}
+		done = append(done, heirs[i])
 		for _, leg := range o.Legs {
 			given, err := accountsGivenKeys(leg.Events)
 			if b.given += len(given); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return cmp.Or(left...)
+	return done, nil
 }
 
-// confirmed makes the bundle in which the older chain answers for an account's keys.
-func (b *bequest) confirmed(heirs authority.Heirs, passes []client.Pass) (*client.Submission, error) {
+// confirmed makes the bundle in which an older chain answers for an account's keys.
+func (b *bequest) confirmed(by wire.ChainID, heirs authority.Heirs, unknown bool, passes []client.Pass) (*client.Submission, error) {
 	n := b.in.client.Network()
-	source, name := n.Chain(b.source), n.Chain(b.chain).Name
+	source, name, digest := n.Chain(by), n.Chain(b.chain).Name, heirs.Digest()
+	if unknown {
+		digest = client.Hash{}
+	}
 	asker, keys := b.owner.account, []*client.Key{}
 	if len(source.Options.Sponsors) == 0 { // anyone may ask, and the owner's key may have been replaced there
 		var seed [32]byte
@@ -184,7 +240,8 @@ func (b *bequest) confirmed(heirs authority.Heirs, passes []client.Pass) (*clien
 			}},
 			{Chain: name, Signer: b.owner.account, Method: authority.Inherit, Args: authority.Bequest{Total: 1, Heirs: []authority.Heirs{heirs}}},
 		},
-		Messages: []client.Message{{From: source.Name, To: name, Data: inherit.Answer(heirs)}}, Decider: source.Name, Passes: passes,
+		Messages: []client.Message{{From: source.Name, To: name, Data: inherit.Answer(heirs.Account, digest)}},
+		Decider:  source.Name, Passes: passes,
 	}, keys...)
 	if err != nil {
 		return nil, err

@@ -100,7 +100,8 @@ type bequest struct {
 	chain, source wire.ChainID
 	until         progress
 	owner         signer
-	listed, given int // accounts
+	listed, given int    // accounts
+	refusal       string // the code of the last bundle that aborted
 }
 
 // partsAtOnce is how many calls are sent before their outcomes are awaited.

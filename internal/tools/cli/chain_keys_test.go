@@ -219,7 +219,7 @@ func TestAKeyOfTheGenesisDataGivesWayToTheOneThatReplacedIt(t *testing.T) {
 }
 
 // The network has several older chains, and the registry does not say from which the genesis data has its keys.
-func TestKeysOfTheGenesisDataGiveNoWayToAChainThatMayNotBeTheirSource(t *testing.T) {
+func TestKeysOfTheGenesisDataGiveWayOnlyIfAllTheirPossibleSourcesAgree(t *testing.T) {
 	f := newFounder(t)
 	f.run(0, "keys new second")
 	f.run(0, "keys new third")
@@ -229,13 +229,23 @@ func TestKeysOfTheGenesisDataGiveNoWayToAChainThatMayNotBeTheirSource(t *testing
 	}
 	f.run(0, "account replace third --account alice --from second")
 	f.run(0, "account replace bob --account bob --from second")
-	f.registerWithKeys("old", "second", "alice", "bob", "carol", "dana")
+	f.run(0, "keys new eve")
+	f.run(0, "account replace second --from eve --chains payments,cards")
+	f.run(0, "account replace third --account eve --from second --chains payments")
+	f.registerWithKeys("old", "second", "alice", "bob", "carol", "dana", "eve")
 	require.Equal(t, []string{"owner second"}, f.firstKeys("old"))
 	f.run(0, "account replace dana --account carol --from second --chains old")
 
 	f.run(exitBadInput, "chain inherit old --keys-from cards", "only from payments")
-	f.run(0, "chain inherit old", "taken their keys from payments: 1.", "had on old: 3.")
-	for name, owner := range map[string]string{"alice": "second", "bob": "second", "carol": "dana", "dana": "second", "operator": "second"} {
+	f.run(0, "chain inherit old", "taken their keys from payments: 2.", "had on old: 3.")
+	for name, owner := range map[string]string{"alice": "third", "bob": "second", "carol": "dana", "dana": "second", "eve": "second", "operator": "second"} {
+		require.Equal(t, []string{"owner " + owner}, f.keysOn("old", name), name)
+	}
+
+	f.run(0, "account replace third --account eve --from second --chains cards") // the other chains have no entry
+	f.run(0, "account replace dana --account alice --from third --chains payments")
+	f.run(0, "chain inherit old", "taken their keys from payments: 2.")
+	for name, owner := range map[string]string{"alice": "dana", "eve": "third"} {
 		require.Equal(t, []string{"owner " + owner}, f.keysOn("old", name), name)
 	}
 }

@@ -45,7 +45,7 @@ func ConfigFor(n *wire.Network, chain wire.ChainID, slot wire.Slot, application 
 		Suspended: n.AbortsCallsOf(chain, slot), Repaired: repaired, Repairer: entry.VersionAt(repaired),
 		ForgivenUntil: n.NewResultsThrough(chain, slot), Forfeit: forfeit, ForfeitRules: forfeitRules, EVM: entry.Options.EVM,
 		DrillEVMID: n.DrillEVMID(chain, slot), Inherits: entry.Options.KeysFrom != 0, Owner: owner, Witness: inherit.Witness(n, chain),
-		OnlySource: inherit.OnlySource(n, chain), Shared: shared, Sixth: wire.FirstSlotUnder(n, 6), DrillBegan: n.DrillBegan(),
+		OtherSources: inherit.OtherSources(n, chain), Shared: shared, Sixth: wire.FirstSlotUnder(n, 6), DrillBegan: n.DrillBegan(),
 	}
 }
 
