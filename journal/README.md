@@ -161,6 +161,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [New chains are closed until they have their keys](closed-chains.md)
 - [Assets](assets.md), and [one kind of money on every chain](one-kind-of-money.md)
 - [The port](port.md)
+- [Two faults of the port's cap that stay](port-caps.md)
 - [Sessions with payees and periods](limited-sessions.md)
 - [Scheduled calls](scheduled-calls.md)
 - [Errands: programs as parties](errands.md)

@@ -168,3 +168,28 @@ func TestOneUsersRoundTripLeavesTheCapToOthers(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestOneUsersRoundTripsLeaveOthersRoomInTheCap(t *testing.T) {
+	w := newWorld(t)
+	w.enter(deposit(bob.Account(), dailyCap))
+	w.withdraw(bob.Account(), dailyCap, 0).MustCommit()
+	w.enter(deposit(ann.Account(), dailyCap/100))
+	var broken error
+	if w.balance(ann.Account()) == 0 {
+		broken = errors.New("a deposit went back, though the port holds no more than before")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestStolenKeysStayWithinTheCapThoughTheOtherWardensReportTheTruth(t *testing.T) {
+	w := newWorld(t)
+	w.enter(capOf(token, "usdc", 100*dailyCap))
+	w.witness(wardens, w.next-1, deposit(bob.Account(), 1)) // which Ethereum has in that place
+	w.wait(week + time.Minute)
+	w.enter(deposit(ann.Account(), 100*dailyCap))
+	var broken error
+	if w.balance(ann.Account()) > dailyCap {
+		broken = errors.New("a false raise of the cap has come to count")
+	}
+	knownbug.Shows(t, broken)
+}

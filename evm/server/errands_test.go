@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
 	"harborline.example/harborline/internal/gateway/admission"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func TestErrandsThatAbortLeaveTheServersAllowanceToItsCallers(t *testing.T) {
@@ -58,4 +60,31 @@ func TestErrandsThatAbortLeaveTheServersAllowanceToItsCallers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A server that is 100 ms from its gateway needs 100 open errands to carry 1,000 a second.
+func TestACourierKeepsManySoundErrandsOpenThoughTheyStateNoGas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const errands = 100
+		courier, answered := newPartyFailures(newFailures()), make(chan struct{})
+		var open atomic.Int32
+		var carrying sync.WaitGroup
+		for party := range errands {
+			carrying.Go(func() {
+				_, _ = courier.limit(t.Context(), fmt.Sprint(party), stake{gas: record.MaxLegGas}, func() (*client.Outcome, error) {
+					open.Add(1)
+					<-answered
+					return new(client.Outcome), nil
+				})
+			})
+		}
+		synctest.Wait()
+		var broken error
+		if open.Load() < errands {
+			broken = fmt.Errorf("only %d of %d errands are on their way", open.Load(), errands)
+		}
+		close(answered)
+		carrying.Wait()
+		knownbug.Shows(t, broken)
+	})
 }
