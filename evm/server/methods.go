@@ -30,6 +30,7 @@ func newMethods(c *chain, p *pool, in intake) *jsonrpc.Server {
 
 	s.CatchUp, s.Lacks = c.catchUp.await, lacks
 	s.CatchUpFor("eth_getTransactionCount", "eth_fillTransaction", "eth_estimateGas")
+	catchUpForLatest(s)
 
 	s.Refuse("the server holds no keys, so sign in the client, and use eth_sendRawTransaction",
 		"eth_sendTransaction", "eth_sign", "eth_signTransaction", "eth_signTypedData_v4", "personal_sign")

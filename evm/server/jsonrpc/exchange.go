@@ -125,7 +125,7 @@ func (x *exchange) answerCall(ctx context.Context, c *call, deadline time.Time) 
 	if waits {
 		return x.conclude(ctx, c, began, x.await(ctx, c))
 	}
-	if c.method.catchesUp {
+	if c.method.catchesUp != nil && !x.caughtUp && c.method.catchesUp(c.Params) {
 		x.catchUp(ctx)
 	}
 	return x.conclude(ctx, c, began, func() (any, error) {

@@ -40,13 +40,15 @@ func Failure(err error) Result { return func() (any, error) { return nil, err } 
 // waits reports whether the class's calls wait beside the others of their batch.
 func (c Class) waits() bool { return c == Waiting || c == Deferred }
 
+const maxParams = 7
+
 type method struct {
 	class      Class
 	function   reflect.Value
 	hasContext bool
 	params     []reflect.Type
-	absence    error // why it cannot be called
-	catchesUp  bool
+	absence    error                             // why it cannot be called
+	catchesUp  func(params json.RawMessage) bool // or nil
 }
 
 // Register offers each exported method of the receivers: GetLogs as namespace_getLogs.
@@ -74,7 +76,15 @@ func (s *Server) Refuse(why string, names ...string) {
 // CatchUpFor names registered methods whose answers must not be out of date.
 func (s *Server) CatchUpFor(names ...string) {
 	for _, name := range names {
-		s.methods[name].catchesUp = true
+		s.methods[name].catchesUp = func(json.RawMessage) bool { return true }
+	}
+}
+
+// CatchUpIf is CatchUpFor, for only some of a method's calls. A parameter that was left out is nil.
+func (s *Server) CatchUpIf(name string, holds func(params []json.RawMessage) bool) {
+	s.methods[name].catchesUp = func(params json.RawMessage) bool {
+		var texts [maxParams]json.RawMessage
+		return (params == nil || json.Unmarshal(params, &texts) == nil) && holds(texts[:])
 	}
 }
 
@@ -105,7 +115,6 @@ func (m *method) call(ctx context.Context, params json.RawMessage) (any, error) 
 }
 
 func (m *method) decode(params json.RawMessage) ([]reflect.Value, error) {
-	const maxParams = 7
 	var texts [maxParams + 1]json.RawMessage
 	if params != nil && (json.Unmarshal(params, &texts) != nil || texts[len(m.params)] != nil) {
 		return nil, Errorf(CodeInvalidParams, "params must be an array of at most %d values", len(m.params))
