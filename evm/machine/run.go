@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/big"
@@ -31,6 +32,8 @@ type Setting struct {
 	ChainID     uint64
 	Block, Time uint64
 	State       record.State
+	// OnInstruction, if not nil, watches each run in this setting, in the place of its Tracer's OnOpcode.
+	OnInstruction tracing.OpcodeHook
 }
 
 func (s *Setting) quirks() *quirk.Set { return quirk.Of(quirk.Under(s.Rules)) }
@@ -102,6 +105,10 @@ func (c *Config) Message(tx *types.Transaction, from common.Address) *core.Messa
 // Run runs a message. An error means that no block could hold it.
 func (s *Setting) Run(msg *core.Message, o Options) (*Effect, error) {
 	const slowness = 32 // so that second runs get no more of the chain's time than precompiles do
+	if s.OnInstruction != nil {
+		hooks := *cmp.Or(o.Tracer, new(tracing.Hooks))
+		hooks.OnOpcode, o.Tracer = s.OnInstruction, &hooks
+	}
 	effect, err := s.runOnce(msg, o)
 	if err != nil || !effect.needsFrames || (o.countSlow != nil && !o.countSlow(effect.MaxUsedGas, slowness)) {
 		return effect, err

@@ -74,7 +74,7 @@ func (a callsAPI) EstimateGas(
 		return 0, err
 	}
 	s.Block++ // and a second later: blocks share seconds, and the first call in a new one may cost more
-	if err := call.prepareForecast(ctx, s, s.Time+1, overrides{orZero(state), orZero(block)}); err != nil {
+	if err := call.prepareForecast(ctx, a.chain, s, s.Time+1, overrides{orZero(state), orZero(block)}); err != nil {
 		return 0, err
 	}
 	enough := call.gasUpTo(s, params.MaxTxGas)
@@ -97,7 +97,7 @@ func (a callsAPI) EstimateGas(
 func (a callsAPI) CreateAccessList(ctx context.Context, call callArgs, at *rpc.BlockNumberOrHash, state *stateOverrides) (object, error) {
 	s, err := a.chain.settingAt(at)
 	if err == nil {
-		err = call.prepareForecast(ctx, s, s.Time, overrides{StateOverrides: orZero(state)})
+		err = call.prepareForecast(ctx, a.chain, s, s.Time, overrides{StateOverrides: orZero(state)})
 	}
 	if err != nil {
 		return nil, err

@@ -70,7 +70,7 @@ func (a callsAPI) SimulateV1(ctx context.Context, args simulationArgs, at *rpc.B
 		_ = sim.run(ctx) // an error leaves calls untold
 		return sim.told
 	}
-	if end := endInDoubt(*s, s.Time+1, told); end != 0 {
+	if end := a.chain.endInDoubt(*s, s.Time+1, told); end != 0 {
 		return nil, errInDoubt
 	}
 	sim := after(*s)

@@ -2,6 +2,8 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
+	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -16,9 +18,11 @@ import (
 
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/evm/record"
+	"harborline.example/harborline/internal/base/codec"
 	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func toldOf(name string, n errand.Notice) client.Event {
@@ -113,7 +117,8 @@ func TestEveryMethodAnswersAsTheChainDidOrRefusesWhileAnErrandIsOverdue(t *testi
 	// Each block's number is its second, so this gives the start in any block that the chain has had.
 	require.Equal(t, start, view(4, reading().Op(vm.NUMBER, vm.TIMESTAMP, vm.SUB)))
 	require.Equal(t, start+2, view(4, reading().Op(vm.TIMESTAMP)))
-	require.EqualValues(t, 202, view(4, reading().Push(uint64(start)).Op(vm.TIMESTAMP, vm.SUB).Push(100).Op(vm.MUL, vm.NUMBER, vm.ADD)))
+	lapsed := reading().Push(uint64(start+2)).Op(vm.TIMESTAMP, vm.GT, vm.POP)
+	require.EqualValues(t, 202, view(4, lapsed.Push(uint64(start)).Op(vm.TIMESTAMP, vm.SUB).Push(100).Op(vm.MUL, vm.NUMBER, vm.ADD)))
 	require.EqualValues(t, 4, view(4, reading().Op(vm.NUMBER)), "the time does not matter to it")
 	require.Equal(t, start+4, view(4, program.New().Op(vm.TIMESTAMP)), "it reads nothing but the default sender")
 
@@ -136,4 +141,75 @@ func TestEveryMethodAnswersAsTheChainDidOrRefusesWhileAnErrandIsOverdue(t *testi
 	require.Equal(t, []error{errInDoubt, errInDoubt, errInDoubt}, forecasts(3, start+3))
 	require.Equal(t, []error{nil, nil, nil}, forecasts(3, start), "the end does not matter to it")
 	require.Equal(t, []error{nil, nil, nil}, forecasts(6, start+3))
+}
+
+// overdueViews has an errand that lists an account, and is overdue from block 3 on. It returns the block that answers a program at block 4.
+func overdueViews(t *testing.T, listed common.Address) (start uint64, blockOf func(*program.Program) uint64) {
+	l, s := newTestLog(t), openTestServer(t, vfs.NewMem())
+	t.Cleanup(s.close)
+	s.id, s.deadline, start = 1, 10, uint64(l.now.Unix())
+	placed, _ := placing(common.Address{0xee}, listed, l.now.Add(3*time.Second))
+	l.slot(time.Second, placed)
+	for range 3 {
+		l.slot(time.Second)
+	}
+	s.follow(l)
+	return start, func(p *program.Program) uint64 {
+		code := p.Push(0).Op(vm.MSTORE, vm.NUMBER).Push(32).Op(vm.MSTORE).Push(0).Op(vm.SLOAD).Return(0, 64).Bytes()
+		answer := answerTo[hexutil.Bytes](s, "eth_call", object{"to": viewed}, quantity(4), object{viewed.Hex(): object{"code": hexutil.Bytes(code)}})
+		return common.BytesToHash(answer[32:]).Big().Uint64()
+	}
+}
+
+var viewed = common.Address{0xa2}
+
+func interest() *program.Program { return program.New().Push(7).Op(vm.TIMESTAMP, vm.MUL) }
+
+// compounding branches on the time's lowest bit, as a power by squaring does.
+func compounding() *program.Program {
+	return interest().Push(1).Op(vm.TIMESTAMP, vm.AND, vm.ISZERO, vm.POP)
+}
+
+func TestNoViewShowsALapseThroughAnAccountThatTheErrandDoesNotList(t *testing.T) {
+	start, blockOf := overdueViews(t, common.Address{0xa1})
+	for _, from := range []uint64{start + 3, start + 4} {
+		require.EqualValues(t, 2, blockOf(program.New().Push(from).Op(vm.TIMESTAMP, vm.LT, vm.ISZERO)))
+		require.EqualValues(t, 2, blockOf(compounding().Push(from).Op(vm.TIMESTAMP, vm.LT, vm.ADD)))
+	}
+	require.EqualValues(t, 4, blockOf(program.New().Push(start+2).Op(vm.TIMESTAMP, vm.LT)), "that was before the end")
+	require.EqualValues(t, 4, blockOf(interest()))
+	require.EqualValues(t, 4, blockOf(compounding()))
+}
+
+func TestAStrangersErrandLeavesAViewThatOnlyComputesWithTheTime(t *testing.T) {
+	_, blockOf := overdueViews(t, viewed)
+	require.EqualValues(t, 4, blockOf(interest().Op(vm.DUP1, vm.ISZERO, vm.POP)))
+}
+
+func TestAStrangersErrandLeavesAViewThatComparesTheTime(t *testing.T) {
+	start, blockOf := overdueViews(t, viewed)
+	var broken error
+	if blockOf(program.New().Push(start+4).Op(vm.TIMESTAMP, vm.LT)) != 4 {
+		broken = errors.New("a view that has nothing to do with the errand comes from an older block")
+	}
+	knownbug.Shows(t, broken)
+}
+
+func TestAContractThatStoresTheTimeIsNotInDoubtForAnUnrelatedErrand(t *testing.T) {
+	l, s := newTestLog(t), openTestServer(t, vfs.NewMem())
+	defer s.close()
+	s.id, s.deadline = 1, 10
+	start := int(l.now.Unix())
+	placed, _ := placing(common.Address{0xee}, viewed, l.now.Add(3*time.Second))
+	l.slot(time.Second, placed)
+	l.slot(2 * time.Second)
+	stored := record.Records{{Writes: []record.Write{{Key: record.SlotKey(notepads[0], word(0)), Value: big.NewInt(int64(start + 4)).Bytes()}}}}
+	result, err := json.Marshal(record.LegResult{Records: codec.Encode(&stored)})
+	require.NoError(t, err)
+	l.slot(time.Second, client.ChainOutcome{Method: record.MethodCalls, Result: result})
+	s.follow(l)
+	// As Solidity does, it checks its subtraction.
+	age := program.New().Push(0).Op(vm.SLOAD, vm.DUP1, vm.TIMESTAMP, vm.LT, vm.POP, vm.TIMESTAMP, vm.SUB).Push(0).Op(vm.MSTORE).Return(0, 32)
+	code := object{notepads[0].Hex(): object{"code": hexutil.Bytes(age.Bytes())}}
+	require.Zero(t, answerTo[common.Hash](s, "eth_call", object{"to": notepads[0]}, quantity(3), code))
 }

@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [Pages skip keys that are not UTF-8](keys-that-are-not-text.md)
 - [A command that was killed left an empty key file](killed-while-creating-a-key.md)
 - [A lagging chain's notes replaced the proof of a later slot](lagging-chain-replaced-the-proof.md)
+- [A view showed a lapse through an unlisted account, and a stranger's list made others stale](lapse-shown-through-an-unlisted-account.md)
 - [A proof of expiry could pass its limit](lapse-too-large.md)
 - [A gateway asked again and again for answers that were on their way](large-answers-asked-for-again.md)
 - [One caller's large legs delayed all others'](large-legs-share-one-room.md)
@@ -333,6 +334,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A later disk's files hid the seat's earlier ones from a restore](later-disk-hides-archived-batches.md)
 - [A call failed for funds that its sender's later call had taken](later-take-and-a-stranger.md)
 - [A later Take used up the funds of a middle call, when the first took more than it had claimed](later-take-starves-the-middle-call.md)
+- [A read at `latest` lagged another server's receipt](latest-lags-another-servers-receipt.md)
 - [A leap dropped the only copy of a confirmed call](leap-drops-the-only-copy.md)
 - [A sequencer leapt into a second log](leap-into-a-second-log.md)
 - [A sequencer that a recovery had left out destroyed its later slots](left-out-sequencer-drops-its-slots.md)

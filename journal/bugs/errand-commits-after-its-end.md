@@ -17,6 +17,6 @@ It is the same on every server, and never changes for a block. The notes are cre
 
 **Cost.** Up to three small writes for each errand in the server's store.
 
-**What is left.** A header's time says nothing of errands, and the manual sends those who read headers or logs to `getErrand`. A contract that an errand reaches only through others is not known to the server. Errands that a server had followed before this release have no notes.
+**What is left.** A header's time says nothing of errands, and the manual sends those who read headers or logs to `getErrand`. A contract that an errand reaches only through others was [a later bug](lapse-shown-through-an-unlisted-account.md). Errands that a server had followed before this release have no notes.
 
 **Test.** `TestNoCallSeesAnErrandsEndWhileItMayStillCommit`, which also restarts the server.
