@@ -338,6 +338,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A leap dropped the only copy of a confirmed call](leap-drops-the-only-copy.md)
 - [A sequencer leapt into a second log](leap-into-a-second-log.md)
 - [A sequencer that a recovery had left out destroyed its later slots](left-out-sequencer-drops-its-slots.md)
+- [A leg failed as `insufficient`, though no final balance had lacked the funds](leg-fails-though-funds-never-lacked.md)
 - [A leg's call passed for the wallet's own transaction](leg-passes-for-a-transaction.md)
 - [Transactions of types 0 and 1 came back with another hash and sender](legacy-transaction-is-altered.md)
 - [In the lending example one user took another's supply and fees](lend-takes-suppliers-money.md)
@@ -738,6 +739,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)
 - [The simulator held a void checkpoint to the twin from after a give-up](void-checkpoint-meets-the-new-twin.md)
 - [Votes cast ahead let fast clocks move the log](votes-ahead-let-fast-clocks-move-the-log.md)
+- [A waiting payment committed on a suspended chain](waiting-payment-commits-in-a-suspension.md)
 - [A new warden with a full volume stopped for good, and blamed a recovery](warden-blames-a-recovery.md)
 - [After a liar's failed view, honest leaders were deposed in turn](wary-leader-was-deposed.md)
 - [`harborline watch` skipped payments if it started slowly](watch-command-skips-its-start.md)
@@ -746,6 +748,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A follower from "the next slot" skipped payments](watch-skips-its-start.md)
 - [On starved cores, watchers made their gateway unavailable](watchers-starve-the-gateway.md)
 - [Watchers hung on their Ethereum node, logged its key, and said nothing when blind](watchers-trust-a-perfect-node.md)
+- [A wider grant failed a session's waiting call](wider-grant-fails-a-waiting-call.md)
 - [A chain's window stayed narrow after any calm](window-stays-narrow.md)
 - [Withdrawals that were read from the journal changed afterwards, and the log ended](withdrawals-alias-the-journal.md)
 - [Votes that liars withheld still cost timeouts](withheld-votes-cost-timeouts.md)

@@ -100,6 +100,8 @@ func (c *Chain) authorize(it *item, leg *wire.Leg) {
 	}
 }
 
+const roleChanged = "the signer's role changed while the call waited"
+
 // reauthorize has a woken item say no if its key has lost its role.
 func (c *Chain) reauthorize(it *item) {
 	if it.refused() || it.effect.reason.Cause != wire.Committed || c.bequeaths(it) ||
@@ -109,8 +111,10 @@ func (c *Chain) reauthorize(it *item) {
 	a := it.actor()
 	if role, no := c.judge(it, &a); role == 0 {
 		it.effect.reason = no
-	} else if role != a.role {
-		it.effect.reason = reasonOf(app.ErrNotAuthorized.Withf("the signer's role changed while the call waited"))
+	} else if role != a.role && c.quirks().RefusedRegrants {
+		it.effect.reason = reasonOf(app.ErrNotAuthorized.Withf(roleChanged))
+	} else if role != a.role { // its sender's later calls may rely on the keys that it would have used in the old one
+		it.effect.reason = wire.Reason{Cause: wire.Conflict, Detail: roleChanged}
 	}
 }
 

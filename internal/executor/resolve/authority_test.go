@@ -98,3 +98,12 @@ func TestTheKeysOfOneAccountKeepItsOrder(t *testing.T) {
 	s.expect(second, wire.Committed, 4)
 	require.EqualValues(t, 7, s.count(1))
 }
+
+func TestAWaitingCallIsNotRefusedForAWiderGrant(t *testing.T) {
+	s := newKeyStory(t)
+	s.bundle(2, 2, set(0, 5))
+	waiting := s.tx(7, set(0, 6)).forKeeper()
+	s.requireCommit(s.tx(1).changing(newOwner(7)))
+	s.run(3)
+	require.Contains(t, []wire.Cause{wire.Committed, wire.Conflict}, s.reasonOf(waiting).Cause)
+}

@@ -41,9 +41,10 @@ type Chain struct {
 	keys         keyTable
 	heldKeys     int
 	timers       calendar
-	untimed      line    // the calls that wait for the time
-	stack        []*item // in the order that they ran; the first is a deciding leg
-	uncovered    bool    // after Restore: the cells do not show the stack yet
+	untimed      line          // the calls that wait for the time
+	stack        []*item       // in the order that they ran; the first is a deciding leg
+	noesOnStack  lines[string] // by counter: the legs that have said no for what the stack has done to it
+	uncovered    bool          // after Restore: the cells do not show the stack yet
 	backlogBytes int
 	largeBytes   int
 	unretired    unretired
@@ -114,7 +115,7 @@ const firstTime wire.Time = 1
 func New(cfg Config) *Chain {
 	c := &Chain{
 		cfg: cfg, items: newIndex[item](), ids: idset.New(), senders: senders{index: newIndex[sender](), seed: maphash.MakeSeed()},
-		forecasts: newIndex[forecasts](), trials: map[*item]*groupTrial{}, routes: lines[route]{},
+		forecasts: newIndex[forecasts](), trials: map[*item]*groupTrial{}, routes: lines[route]{}, noesOnStack: lines[string]{},
 	}
 	c.revocations = revocations{pending: lines[grantee]{}, recovering: lines[grantee]{}, changed: map[app.Account]bool{}}
 	c.call.scratch = new(scratch)

@@ -108,6 +108,8 @@ func (c *Chain) try(it *item) {
 		c.refuse(it, it.refusal)
 	case it.effect.reason.Cause != wire.Committed:
 		c.refuse(it, it.effect.reason)
+	case c.cfg.Suspended && !it.isLeg() && !c.quirks().LateSuspensions:
+		c.refuse(it, wire.Reason{Cause: wire.Lagging})
 	case it.passedInLine && c.claimsAreStale(it):
 		c.refuse(it, upgradedSincePassed)
 	case c.waitedPastItsTurn(it):
@@ -241,11 +243,13 @@ func (c *Chain) fail(it *item, e effect) {
 		e.touches[i] = touch{key: t.key, cell: t.cell, mode: Read}
 	}
 	c.passForecasts(it, &e)
-	if k := cmp.Or(c.call.short, c.call.full); k != nil {
-		c.noteLack(it, k)
+	lacked := cmp.Or(c.call.short, c.call.full)
+	if lacked != nil {
+		c.noteLack(it, lacked)
 	}
 	if it.isLeg() {
 		c.refuse(it, e.reason)
+		c.restOnStack(it, lacked)
 	} else {
 		c.accept(it, e)
 	}

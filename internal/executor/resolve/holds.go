@@ -74,7 +74,10 @@ func (c *Chain) dropHolds(it *item) {
 
 // releaseHolds also wakes all that wait for the keys. The oldest leg among them has the first claim.
 func (c *Chain) releaseHolds(it *item, aborted bool) {
-	c.dropHolds(it)
+	if c.dropHolds(it); it.key != "" {
+		c.noesOnStack.remove(it.key, it)
+		it.key = ""
+	}
 	for i := range it.effect.touches {
 		for k := it.effect.touches[i].cell; len(k.waiters) > 0; {
 			c.wakeAfter(k.waiters[0].item, aborted)

@@ -48,7 +48,7 @@ type item struct {
 	stage     stage
 	votes     legSet    // those whose yes is in the log
 	inLine    bool      // it is among its sender's waiting calls
-	key       string    // if blocked or yielding
+	key       string    // if blocked or yielding, or in Chain.noesOnStack
 	rival     bool      // it waits to have key to itself, and counts toward LegsPerKey
 	due       wire.Slot // when it is tried again in any case, or 0
 	waited    wire.Slot // in waits that have a limit, before since

@@ -120,7 +120,9 @@ func (c *Chain) index(it *item) {
 	}
 	switch it.stage {
 	case voted:
-		c.takeHolds(it)
+		if c.takeHolds(it); it.key != "" {
+			c.noesOnStack.add(it.key, it)
+		}
 	case stacked:
 		c.stack = append(c.stack, it)
 	}

@@ -58,7 +58,7 @@ func (c *Chain) independent(it *item, e *effect) bool {
 	for i := range e.touches {
 		switch t, k := &e.touches[i], e.touches[i].cell; {
 		case k.users == 0, t.mode == Read && k.readers == k.users:
-		case t.mode != Count || k.counters < k.users:
+		case t.mode != Count || k.counters < k.users, len(c.noesOnStack) > 0 && len(c.noesOnStack[k.key]) > 0:
 			return false
 		default:
 			if below, above := c.slack(k); below < -t.dip || above < t.peak {
@@ -67,6 +67,15 @@ func (c *Chain) independent(it *item, e *effect) bool {
 		}
 	}
 	return it.sender.stacked == 0 // or a missed report would put the sender's calls out of order
+}
+
+// restOnStack follows a leg's no for want of room in a counter, which may be nil. If stacked effects have used that room, no
+// transaction may change the counter under them until the no has landed. Otherwise no final state might ever have lacked it.
+func (c *Chain) restOnStack(it *item, k *cell) {
+	if k != nil && k.changers > 0 && it.stage == voted && !c.quirks().UnexplainedNoes {
+		it.key = k.key
+		c.noesOnStack.add(it.key, it)
+	}
 }
 
 // push stacks an effect, which becomes final when the report of the deciding leg at or under it lands.

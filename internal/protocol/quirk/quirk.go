@@ -59,6 +59,9 @@ type Set struct {
 	CouriersSign        bool // history has an errand's commit under its courier
 	MisnamedMisses      bool // a leg that lacks room after a missed report blames a later call of its sender
 	NoOwnLanes          bool // nothing keeps out a leg without a position
+	RefusedRegrants     bool // a waiting call fails if its key gets another role that allows it too
+	LateSuspensions     bool // a transaction that had waited runs on a suspended chain
+	UnexplainedNoes     bool // a credit becomes final under a stacked take for which a leg has failed
 
 	// Of the bundled applications.
 	UncappedCards    bool // a session may sell or offer any number of cards
@@ -99,6 +102,7 @@ var table = func() (t [wire.NewestRules + 1]Set) {
 	q.NameableRetries, q.CouriersSign, q.MisnamedMisses = true, true, true
 	q.UnheardOwners, q.InstantRaises, q.ForeignPauses, q.NoRoomForExits, q.PaddedPayees = true, true, true, true, true
 	q.OwnersBequeath, q.IdleUnitCaps = true, true
+	q.RefusedRegrants, q.LateSuspensions, q.UnexplainedNoes = true, true, true
 	q.UnwittingContracts, q.RealIDsInDrills = true, true
 	q.NoOwnLanes = true
 	t[6] = q
