@@ -77,3 +77,18 @@ func TestALiarCannotStopTheLogAfterASwitchOfTheRules(t *testing.T) {
 	}
 	knownbug.Shows(t, broken)
 }
+
+// A change to what bundles share could split one with that chain.
+func TestALateChainDoesNotHoldBackTheRulesThatChainsShare(t *testing.T) {
+	w := newUpgrading(t, time.Second)
+	w.upgradeAllBut(w.Network.Executors(2).Nodes...)
+	require.True(t, w.switchesWithin(20*time.Second))
+	first := w.Node(w.Network.Sequencers().Nodes[0])
+	require.True(t, w.RunUntil(20*time.Second, func() bool { return len(first.Learnt().LateChains()) < 2 }))
+	w.Run(time.Second)
+	var broken error
+	if first.Learnt().SharedRulesAt(w.status().Slot) != nextRules {
+		broken = errors.New("the other chain's bundles still have the old rules")
+	}
+	knownbug.Shows(t, broken)
+}

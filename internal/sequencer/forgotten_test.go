@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/sequencer"
 	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
@@ -165,4 +166,50 @@ func TestASequencerThatRestartsJustPastItsForgottenViewsStillKeepsOutOfThem(t *t
 	c.tamper = nil
 	c.start(c.sequencers[3])
 	c.awaitProgress(10 * time.Second)
+}
+
+// It alone has seen the hand-over final, and has given up the next epoch's first view, before it and another lose their disks.
+func TestASequencerThatLostItsDiskAlsoKeepsOutOfTheFirstViewsAfterAHandover(t *testing.T) {
+	t.Parallel()
+	c := governedCluster(t, 1)
+	witness, votedOn := c.sequencers[0], false
+	var proposed wire.View
+	c.tamper = func(from, to *sim.Node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if proposed == 0 && len(m.Block.Body.Changes) > 0 {
+				proposed = m.Block.Header.View
+			}
+		case *wire.Vote:
+			votedOn = votedOn || (m.Ballot.View.Epoch() > 0 && m.Ballot.Kind == wire.Nullify)
+			if proposed != 0 && m.Ballot.View >= proposed && m.Ballot.Kind == wire.Finalize && to != witness {
+				return nil
+			}
+		}
+		if from == witness && from.Learnt().Epoch() > 0 {
+			return nil
+		}
+		return m
+	}
+	registry := witness.Network.Clone()
+	c.proposeHandover()
+	c.await(5*time.Second, "a vote in the next epoch", func() bool { return votedOn })
+	for _, n := range c.sequencers {
+		n.Crash()
+	}
+	c.wipe(witness)
+	c.wipe(c.sequencers[1])
+	witness.Network, c.tamper = registry, nil
+	c.Run(time.Second)
+	c.start(c.sequencers...)
+	c.await(5*time.Second, "the hand-over", func() bool { return c.sequencers[2].Learnt().Epoch() > 0 })
+
+	known := c.sequencers[2].Learnt()
+	c.sequencers[3].Kill()
+	c.Node(c.Network.Storage().Nodes[0]).Teach(known)
+	c.sequencers[3] = c.Add(c.sequencers[3].ID, sequencer.Start)
+	c.sequencers[3].Key, c.sequencers[3].Network = successorKey, known.Clone()
+	c.start(c.sequencers[3])
+	c.awaitProgress(10 * time.Second)
+	c.awaitReady()
 }
