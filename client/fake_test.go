@@ -166,6 +166,7 @@ type fakeGateway struct {
 	downChain   string                                             // answers no Lookup
 	fetched     *pb.FetchResponse
 	log         *fakeLog // if set, it answers Lookup, Slices and Fetch
+	onlySlices  *fakeLog // serves the pages of a gateway without a log
 	logDelay    time.Duration
 	// refusal is asked at each Lookup and Fetch for an error to give.
 	refusal func() error

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -98,7 +99,7 @@ func (l *fakeLog) lookup(req *pb.LookupRequest) *pb.LookupResponse {
 }
 
 func (g *fakeGateway) Slices(_ context.Context, req *pb.SlicesRequest) (*pb.SlicesResponse, error) {
-	l, found := g.log, new(wire.FoundSlices)
+	l, found := cmp.Or(g.log, g.onlySlices), new(wire.FoundSlices)
 	if l == nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, nil)
 	}
@@ -160,6 +161,24 @@ func TestASilentChainsPastIsReadBeforeTheDeadline(t *testing.T) {
 		_, err := c.Lookup(t.Context(), l.s.ID(), "chain-3")
 		require.NoError(t, err)
 		require.EqualValues(t, shownSlot, l.sections.Load(), "the proof needs no more")
+	})
+}
+
+func TestAChainThatWasOnlyLateEndsTheReadingOfItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := build(t, "chain-1", "chain-3")
+		proofs := commitOf(bodyOf(t, s))
+		gateways := newFakes(t, func(m *frame.Reply, tag uint64, _ *wire.Submission) {
+			until := place.Slot + network.Params.Deadline
+			m.FinalHeader = codec.Encode(finalHeader(network, max(until, finalSlot), time.Now()))
+			addFinal(m, tag, proofs[1:]).LogProofs = []wire.LogProof{{Chain: 1, Copy: place, Until: until}}
+		})
+		l := newFakeLog(t, 0, shownSlot)
+		l.closedUntil, gateways[0].onlySlices = time.Now().Add(time.Hour), l
+		gateways[0].outcomeOf = func(_ string, chain wire.ChainID) *signedOutcome { return proofs[chain/3] }
+		outcome := mustCommit(t, dial(t, gateways, client.Options{}), s)
+		require.False(t, outcome.Legs[0].FromLog)
+		require.Equal(t, []string{"call", "call"}, []string{outcome.Legs[0].Method, outcome.Legs[1].Method})
 	})
 }
 

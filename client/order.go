@@ -85,14 +85,14 @@ func (d *dispatcher) fits(c *sending, sentBefore bool) bool {
 	return d.book.Fits(c, sentBefore)
 }
 
-// join puts a submission at the end of its lines. One for a chosen gateway joins none. Nor does a call that blocks start any for a
+// join puts a submission at the end of its lines. One that is apart joins none. Nor does a call that blocks start any for a
 // submission without a position, since its caller sends nothing after it, and nothing can overtake it.
 func (d *dispatcher) join(r *request, now time.Duration) {
 	d.expire()
-	if r.placed {
+	if r.apart {
 		r.number = r.submission.lineNumber.Load()
 	}
-	if r.placed || (r.blocks && !r.hasPosition() && !slices.ContainsFunc(r.call.Legs, func(leg spot) bool { return d.book.Line(leg.LineKey) != nil })) {
+	if r.apart || (r.blocks && !r.hasPosition() && !slices.ContainsFunc(r.call.Legs, func(leg spot) bool { return d.book.Line(leg.LineKey) != nil })) {
 		d.book.End(r.call)
 		return
 	}

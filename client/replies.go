@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -125,6 +126,9 @@ func (h *replies) readLog(r *request, ending proof.Ending, timing Timing) {
 	if ctx == nil {
 		return
 	}
+	if ending.Committed && ending.NeedsLog() {
+		h.running.Go(func() { h.askLateChains(ctx, r, timing) })
+	}
 	h.running.Go(func() {
 		outcome, err := h.verifier.settleSent(ctx, r.submission, &ending, timing)
 		if _, unread := errors.AsType[*Error](err); unread || ctx.Err() != nil {
@@ -133,6 +137,23 @@ func (h *replies) readLog(r *request, ending proof.Ending, timing Timing) {
 			h.dispatcher.conclude(h.link, []checkedAnswer{{request: r, outcome: outcome, forgery: err}})
 		}
 	})
+}
+
+// askLateChains runs beside a long reading of a commit, which ends ctx. A chain for which the log speaks may only have been late, and its
+// own word then comes far sooner.
+func (h *replies) askLateChains(ctx context.Context, r *request, timing Timing) {
+	for wait := maxPatience; outlasts(ctx, wait); wait *= 2 {
+		asking, cancel := context.WithTimeout(ctx, wait)
+		outcome, err := h.verifier.lookup(asking, h.link, r.submission.id, r.chains)
+		if cancel(); err == nil && outcome.Committed() && len(outcome.Legs) == len(r.chains) {
+			outcome.Timing = timing
+			for i := range outcome.Legs {
+				outcome.Legs[i].nameCall(&r.submission.body.Legs[i])
+			}
+			h.dispatcher.conclude(h.link, []checkedAnswer{{request: r, outcome: outcome}})
+			return
+		}
+	}
 }
 
 func (h *replies) verifyAnswers(judge *proof.Judge, items []frame.Answer) {

@@ -32,6 +32,7 @@ type request struct {
 
 	blocks     bool // its caller waits for its end
 	placed     bool // its caller has chosen its gateway
+	apart      bool // for that reason it joins no line
 	wasSent    bool // in an earlier call
 	repeats    bool // by this client, and at the same positions
 	left       bool // a gateway may have got its bytes in this call

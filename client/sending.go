@@ -37,9 +37,10 @@ func (c *Client) signAndAdmit(r *request) *Error {
 func (d *dispatcher) sign(r *request) *Error {
 	s := r.submission
 	r.call = newSending(r)
-	inOrder := !r.placed && !s.datedAhead()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	r.apart = r.placed && !s.needsItsTurn()
+	inOrder := !r.apart && !s.datedAhead()
 	fits, sentBefore := false, s.sentHere.Load()
 	if inOrder && (sentBefore || s.taken) && !s.isRepeated() {
 		s.describe(r.call)
@@ -65,6 +66,17 @@ func (d *dispatcher) sign(r *request) *Error {
 	}
 	r.signed, r.size = s.signed, len(s.signed)
 	return nil
+}
+
+// needsItsTurn reports whether a device or a wallet has signed a position that has yet to leave. Unlike a key's, that cannot be
+// dropped, and outside the lines it could overtake the signer's other calls, or be overtaken. The caller holds s.mu.
+func (s *Submission) needsItsTurn() bool {
+	for i, own := range s.own {
+		if own.at.Lane != 0 && !s.hasKeyOf(s.body.Legs[i].Signer) {
+			return !s.forOthers.Load() && !s.isRepeated() && !s.sent.Load()
+		}
+	}
+	return false
 }
 
 // isRepeated reports whether another call may have had the bytes ordered. They then keep their positions, so that asking for an

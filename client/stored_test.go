@@ -238,6 +238,31 @@ func TestTwoClientsDoNotOvertakeTheCallsThatADeviceHasSignedForEachOther(t *test
 	})
 }
 
+func TestACallForAChosenGatewayOvertakesNoneAndIsNotOvertaken(t *testing.T) {
+	for _, way := range signings {
+		for slow := range 2 {
+			run(t, fmt.Sprint(way, slow), func(t *testing.T) {
+				q := newOutbox(t)
+				gateways := q.fakes(q.saves, q.saves)
+				gateways[slow].roundTrip = 50 * time.Millisecond
+				require.NoError(t, q.client.Close()) // numbers rise only if it is clear which client will send
+				c := dial(t, gateways, client.Options{AllGateways: true})
+				q.client = c
+				eventually(t, c.KnowsDistances)
+				for i := range 12 {
+					if s := q.sign(way, client.Draft{}); i%4 == 3 {
+						q.sendBuilt(c, s, client.Via(1-c.UsualGateway(s)))
+					} else {
+						q.sendBuilt(c, s)
+					}
+				}
+				q.open.Wait()
+				require.Len(t, q.saved, 12)
+			})
+		}
+	}
+}
+
 // The race detector judges this. The longer life has each later call signed again as it joins.
 func TestSendDoesNotRaceWithTheEndOfItsCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

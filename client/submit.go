@@ -26,7 +26,8 @@ type Watch struct {
 type SendOption struct{ gateway int }
 
 // Via sends through the gateway at this position in the registry, for as long as that gateway works. Such a submission
-// keeps no order with others.
+// keeps no order with others. But one that a device or a wallet has signed at a position does, so it first goes where its signer's unsaved
+// calls are, if there are any.
 func Via(gateway int) SendOption { return SendOption{gateway: gateway} }
 
 // UsualGateway is the gateway that s goes to while all are well.

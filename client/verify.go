@@ -133,10 +133,13 @@ func (v *verifier) settleSent(ctx context.Context, s *Submission, e *proof.Endin
 		if !e.Committed {
 			leg = &s.body.Legs[s.body.Header.LegOn(e.Legs[i].Attestation.Chain)]
 		}
-		shown := &outcome.Legs[i]
-		shown.Signer, shown.Method = errand.Actor(wire.Call{Signer: leg.ActsFor(), Method: leg.Method}, shown.Events), leg.Method
+		outcome.Legs[i].nameCall(leg)
 	}
 	return outcome, err
+}
+
+func (o *LegOutcome) nameCall(leg *wire.Leg) {
+	o.Signer, o.Method = errand.Actor(wire.Call{Signer: leg.ActsFor(), Method: leg.Method}, o.Events), leg.Method
 }
 
 // copyEvents, like the other copies here, keeps an answer that the caller holds on to from holding its whole frame.

@@ -19,6 +19,9 @@ import * as wire from "./wire.js";
 
 type Leg = Outcome["legs"][number];
 
+/** As long as any gateway may take over a request. */
+const longReadingMs = 10_000;
+
 export class Endings {
   #kept?: { era: string; reader: LogReader; unfinished: Unfinished };
   /** Receipts wait together to be checked again, so that they still share their reads. */
@@ -57,7 +60,9 @@ export class Endings {
         return reading;
       },
     };
-    const outcome = await settle(log).catch((cause: unknown) => {
+    const late = settle.isCommit && claim.logProofs.length > 0 ? this.#askLateChains(attempt, subject) : undefined;
+    const proving = late ? Promise.race([settle(log), late.outcome]).finally(late.stop) : settle(log);
+    const outcome = await proving.catch((cause: unknown) => {
       if (!(cause instanceof HarborlineError)) {
         if (!attempt.isOver) unfinished.forget(readings);
         throw unverified(attempt.gateway.url, cause);
@@ -72,6 +77,32 @@ export class Endings {
       throw new HarborlineError("unavailable", "a new era began during the call", { retryAfterMs: 1 });
     }
     return outcome;
+  }
+
+  /**
+   * Runs beside a long reading of a commit. A chain for which the log speaks may only have been late, and its own word then comes far
+   * sooner. The outcome never comes otherwise.
+   */
+  #askLateChains(attempt: Attempt, { id, header }: Subject): { outcome: Promise<Outcome>; stop: () => void } {
+    const chains = header.legs.map(({ chain }) => this.caller.network.chain(chain).name);
+    let [timer, isStopped] = [undefined as ReturnType<typeof setTimeout> | undefined, false];
+    const outcome = new Promise<Outcome>((resolve) => {
+      const ask = async (waitMs: number) => {
+        const said = await this.ask(attempt, id, chains).catch(() => undefined);
+        if (said && "legs" in said) resolve(said);
+        else askAfter(2 * waitMs);
+      };
+      const askAfter = (waitMs: number) => {
+        if (!isStopped && !attempt.isOver) timer = setTimeout(() => void ask(waitMs), waitMs);
+      };
+      askAfter(longReadingMs);
+    });
+    const stop = () => {
+      isStopped = true;
+      clearTimeout(timer);
+    };
+    attempt.signal.addEventListener("abort", stop);
+    return { outcome, stop };
   }
 
   /**

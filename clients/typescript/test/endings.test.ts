@@ -438,6 +438,29 @@ test("the log proves a silent chain's commit, beside another chain's word", asyn
   }
 });
 
+test("a chain that was only late ends the reading of its commit", async (t) => {
+  const within = simulateTime(t);
+  const s = bundle();
+  const commit = (chain: number) => fake.prove(chain, 103, s.id, { place: { slot: 100, batch: 0 } });
+  const client = fake.dialAll([
+    {
+      ...saying({ outcomes: [commit(3)], logProofs: [byCopy(100)] }),
+      slices: () => new Promise(() => undefined),
+      lookup: ({ chain }) => ({
+        progress: { finalHeader: fake.finalHeader(present), outcomes: [commit(chain === "chain-1" ? 1 : 3)] },
+      }),
+    },
+  ]);
+  const { legs } = await within(client.submit(s), 12_000);
+  assert.deepEqual(
+    legs.map(({ chain, fromLog, method }) => [chain, fromLog, method]),
+    [
+      ["chain-1", undefined, "pay"],
+      ["chain-3", undefined, "pay"],
+    ],
+  );
+});
+
 test("a lookup turns to the log for a named chain that is down", async () => {
   const s = bundle();
   const votes: Slot["votes"] = [1, 3].map((chain) => [chain, yes, 100]);

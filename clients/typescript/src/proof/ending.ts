@@ -42,7 +42,7 @@ interface Word {
 }
 
 /** Gives the outcome, or undefined if the submission has expired. It reads the log only if the claim rests on it. */
-export type Settle = (log: Log) => Promise<Outcome | undefined>;
+export type Settle = ((log: Log) => Promise<Outcome | undefined>) & { isCommit?: true };
 
 /**
  * Checks all that executors have signed of a claim, and returns the step that checks the rest. It needs one word
@@ -58,7 +58,8 @@ export async function verifyEnding(judge: Judge, { id, header }: Subject, claim:
     "it does not have one word for each chain",
   );
   const legs = await Promise.all(outcomes.map((proof) => verifyLeg(judge, id, proof)));
-  if (legs.some(({ committed }) => committed)) return verifyCommit(judge, header, legs, logProofs);
+  if (legs.some(({ committed }) => committed))
+    return Object.assign(verifyCommit(judge, header, legs, logProofs), { isCommit: true as const });
 
   const absent = await Promise.all(signedAbsences.map((encoded) => verifyAbsence(judge, id, header.expiry, encoded)));
   const signed: Word[] = [...legs.map((leg) => ({ chain: leg.chain, abort: leg })), ...absent];
