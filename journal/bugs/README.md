@@ -326,6 +326,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [The last repair of an idle storage node could crash it](last-repair-panics.md)
 - [Aborts with a dead chain came late on saturated cores](late-aborts-on-busy-cores.md)
 - [Scheduled calls are late or out of order](late-alarms.md)
+- [A client read the log for minutes, while a late chain had its answer](late-chain-is-not-asked-again.md)
 - [A late resend had no ending while a chain was down](late-expiry-unproven.md)
 - [A restore between the plan and its submission stalls the new era](late-restore-stalls-a-recovery.md)
 - [A spare that had lost could panic the Go client](late-spare-panics-the-client.md)
@@ -734,6 +735,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [In a drill, usage called real sponsored legs unsponsored](usage-in-a-drill-accuses-gateways.md)
 - [A user could take an errand's lapse back](user-takes-a-lapse-back.md)
 - [One failed request in 20 s kept a veto too cheap for a block](veto-is-never-raised.md)
+- [A device's call for a chosen gateway aborted its signer's other calls](via-overtakes-a-devices-calls.md)
 - [Fields of a bundle were dropped, and the rest committed](viem-drops-fields-of-a-leg.md)
 - [viem lost the logs of a large poll](viem-loses-a-large-poll.md)
 - [The viem package refused a network's id as it is printed](viem-refuses-a-networks-id.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/harborline/internal/base/codec"
+	"harborline.example/harborline/internal/base/sig"
 	"harborline.example/harborline/internal/gateway"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/testing/knownbug"
@@ -40,6 +41,22 @@ func TestAnOldSubmissionIsFoundByItsFirstDigits(t *testing.T) {
 	var broken error
 	if !finds(wire.ID{1}) {
 		broken = errors.New("it needs all its digits")
+	}
+	knownbug.Shows(t, broken)
+}
+
+// A page's cost is bounded, and no node can list one account's outcomes of several chains by their ids.
+func TestNoBundleIsOnTwoPagesHoweverCrowdedItsSlot(t *testing.T) {
+	const bundles = 3000
+	source := pasts{of: map[wire.ChainID][]wire.Position{}}
+	for index := range uint32(bundles) {
+		source.of[1] = append(source.of[1], wire.Position{Slot: 9, Index: bundles - index - 1})
+	}
+	source.of[2] = source.of[1]
+	e := &explorer{network: network, source: source}
+	var broken error
+	if e.history(t.Context(), sig.PublicKey{1}, []chainVersion{{name: "chain-1"}, {name: "chain-2"}}, bookmark{}).Parted {
+		broken = errors.New("the page ends inside the slot")
 	}
 	knownbug.Shows(t, broken)
 }
