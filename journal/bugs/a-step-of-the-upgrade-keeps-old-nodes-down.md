@@ -8,4 +8,5 @@
 
 **Fix.** That step now comes after the restart.
 
-**Test.** None in CI yet: no test follows the changelog's steps.
+**Test.** `scripts/upgrade 9e40df52 steps` reads the steps from the changelog, does each in that order, and restarts every node after it. It fails with the old step 6. `scripts/upgrade b351aa6b steps` does the same for 0.6.0.
+A new step that names nodes or a command fails it, until the script has an action for that. The steps for the port, EVM servers, sessions and indexers are not carried out.
