@@ -11,7 +11,7 @@ func (s *Submission) markTurnedAway(e *Error) {
 	e.Refused = !e.Declined
 }
 
-const mayRunLate = "its signature has no position, so it may still run after some of its signer's later calls"
+const mayRunLate = "its signature has no position, so it can still run after its signer's later calls"
 
 // unorderedError wraps a context's error.
 type unorderedError struct{ error }

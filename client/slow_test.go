@@ -151,9 +151,11 @@ func TestALightClientLeavesAGatewayThatIsSlow(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, commits, commits)
+		for _, g := range gateways {
+			g.unasked = make(chan *frame.Reply, 1)
+		}
 		c := dial(t, gateways, client.Options{})
 		slow := gateways[c.UsualGateway(build(t, "chain-1"))]
-		slow.unasked = make(chan *frame.Reply, 1)
 		slow.set(func(_ *frame.Reply, tag uint64, s *wire.Submission) {
 			ending := &frame.Reply{FinalHeader: present()}
 			addFinal(ending, tag, commitOf(s))
