@@ -63,7 +63,7 @@ func TestAGatewayAllowsForThePausesOfAMachineThatABareQuorumNeeds(t *testing.T) 
 			}
 			stream := func(d time.Duration) []*attempt { return w.stream(d, 10*time.Millisecond, add(1)) }
 			attempts, needed := stream(2*time.Second), w.Node(members.Nodes[0])
-			for _, pause := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond} {
+			for _, pause := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond} {
 				needed.Pause()
 				attempts = append(attempts, stream(pause)...)
 				needed.Resume()

@@ -136,7 +136,9 @@ func (c *Control) Observe(p *wire.ProvenSlice, now time.Time) {
 // waited at once, so a narrower window would only refuse work. Slots then count as being as far apart as those pauses.
 func (c *Control) ownDelay(now time.Time) time.Duration {
 	apart := c.view.Interval
-	if c.view.BareQuorum {
+	if c.view.BareQuorum && c.window.held > 0 { // the next pause must not wear off the memory of the last
+		apart = max(apart, c.pause)
+	} else if c.view.BareQuorum {
 		apart = max(apart, c.pauseAt(now))
 	}
 	return 3*c.view.RoundTrip + 2*apart
