@@ -235,7 +235,8 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Reviews of safety](review.md)
 - [What we assume of libraries and of the disk](assumptions.md)
 - [Caveats that were bugs](caveats.md)
-- [The checks that had been loosened](loosened-checks.md)
+- [The checks that had been loosened](loosened-checks.md), and [those of 0.6.0](loosened-checks-of-version-6.md)
+- [Do the earlier fixes hold under packs?](old-losses-under-packs.md)
 - [Contradictions in the manual](contradictions-in-the-manual.md)
 - [The last check of version 3](last-check.md)
 - [The last sweep of version 4](last-sweep-of-version-4.md)

@@ -22,6 +22,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A quota on a parent control group passed for spare time](a-parents-quota-passed-for-spare-time.md)
 - [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)
+- [A gateway forgot the last pause during the next](a-pause-wears-off-the-memory-of-the-last.md)
 - [A refused read passed for a lost stripe](a-refused-read-passed-for-a-lost-stripe.md)
 - [A resent bundle that gave way on one chain overtook its signer's calls on another](a-resent-bundle-passes-its-own-line.md)
 - [A gateway asked a resting standby for provisional results, and got none](a-resting-standby-is-asked-for-provisional-results.md)

@@ -26,5 +26,5 @@ A pack that too many archives refuse for good cannot be given up until the opera
 **What misled.** After the first change that followed 0.6.0, both scripts on processes passed, once each. The simulated test still had a node call a sound stripe lost.
 My first test of the forgotten rot passed with its bug planted, since a whole read ended before the node spoke. Its archives now refuse long reads.
 The recovery case `packs-broken-beside-new-indexes` relied on a broken pack staying so. It now keeps one node away, so that the pack lacks its margin.
-A second look found that it then passes with its own bug planted, so it no longer guards that bug.
+A second look found that it then passes with its own bug planted, which [has been mended](../loosened-checks-of-version-6.md) since.
 The first form of the fix tried a refused check again without a word, so `status` no longer named the archive of a node that had started beside a dead one. `TestStatusNamesTheArchiveOfANodeThatIsUnreadyForIt` found that. A node now names its archive while it waits for a refused check.

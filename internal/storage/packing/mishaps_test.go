@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -357,6 +358,34 @@ func TestUnreadableStripesOfDifferentPacksCostOnlyThemselves(t *testing.T) {
 	r.awaitReady()
 	require.EqualValues(t, 3, sum("packs_repaired_total", r.nodes...))
 	r.requireEnough(three[0], three[1])
+}
+
+// As after a restore that has just fitted. Each byte of shards here stands for a thousand.
+func TestANewIndexOnADiskThatIsFullOfPackedShardsMakesRoom(t *testing.T) {
+	r := keepAll(t)
+	n := r.nodes[0]
+	used := func() (bytes uint64) {
+		for _, name := range n.Disk.Files() {
+			if info, err := n.Disk.FS.Stat(name); err == nil && strings.HasSuffix(name, ".log") {
+				bytes += 1000 * uint64(info.Size())
+			}
+		}
+		return bytes
+	}
+	dropIndex(n)
+	total := used() + 100<<20 // which leaves less than the reserve
+	var measure func()
+	measure = func() {
+		n.Disk.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(used(), total)})
+		r.After(100*time.Millisecond, measure)
+	}
+	measure()
+	require.NoError(t, n.Start())
+	r.Run(time.Second / 4)
+	require.EqualValues(t, 1, sum("storage_disk_full", n))
+	r.awaitReady()
+	require.Zero(t, sum("storage_repaired_batches_total", n))
+	r.readBack()
 }
 
 // Other reads go on meanwhile, as they do in an audit.
