@@ -16,6 +16,11 @@ import (
 // maxVisits nodes are asked at once.
 const maxVisits = 512
 
+// slowSurvey is longer than the looks at a log that stands.
+const slowSurvey = 8 * time.Second
+
+var programStart = time.Now()
+
 // ports reaches nodes at their own ports, with no gateway between. It implements recovery.Nodes.
 type ports struct {
 	in      *Invocation
@@ -70,6 +75,23 @@ func (p ports) Wait(d time.Duration) error {
 	return p.in.ctx.Err()
 }
 
+func (p ports) Elapsed() time.Duration { return time.Since(programStart) }
+
+// surveyed is ports for one survey, which says why it takes long.
+type surveyed struct {
+	ports
+	began time.Duration
+	told  bool
+}
+
+func (s *surveyed) Wait(d time.Duration) error {
+	if d > 0 && !s.told && s.Elapsed()-s.began > slowSurvey {
+		s.told = true
+		s.in.note("Some nodes are slow to answer, or still catching up. Waiting for them for about %s.", s.in.timeout)
+	}
+	return s.ports.Wait(d)
+}
+
 // survey asks all nodes, also at the addresses that seats are to have. It reads the folders of sequencers that cannot run yet.
 func (p ports) survey(seats []wire.SeatChange, dirs []string) (*recovery.Survey, error) {
 	var leads recovery.Leads
@@ -83,5 +105,5 @@ func (p ports) survey(seats []wire.SeatChange, dirs []string) (*recovery.Survey,
 		}
 		leads.Folders = append(leads.Folders, v)
 	}
-	return recovery.Take(p.network, p, leads, p.in.timeout)
+	return recovery.Take(p.network, &surveyed{ports: p, began: p.Elapsed()}, leads, p.in.timeout)
 }

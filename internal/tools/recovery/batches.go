@@ -112,36 +112,43 @@ func (d debts) batchesOf(slot wire.Slot) []wire.LostBatch {
 	return all
 }
 
-// askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many.
+// askDebts lists the first batches that each node lacks, at least up to a slot if they are not too many. Each may be waiting for
+// its archive, so all that have come equally far are asked at once.
 func (s *Survey) askDebts(nodes Nodes, gap Gap, upTo wire.Slot) debts {
 	const maxLists = 32
 	told, group := debts{group: gap.Group, seats: map[wire.LostBatch]wire.MemberSet{}}, s.End.Network.Group(gap.Group)
-	for _, node := range s.running(wire.RoleStorage) {
-		if !slices.Contains(group.Nodes, node.ID) {
-			continue
-		}
-		listed := false
-		for from, lists := gap.After+1, 0; lists < maxLists; lists++ {
-			list, ok := nodes.Ask([]Node{node}, &wire.AskLacked{AskDebts: wire.AskDebts{From: from}})[0].(*wire.Debts)
-			if !ok {
-				break
-			}
-			listed = listed || list.Through != 0
-			told.striped.Add(node.ID, gap.Group, list)
-			for _, b := range list.Batches {
-				seats := told.seats[b]
-				seats.Add(node.ID.Index)
-				told.seats[b] = seats
-			}
-			if from = max(from, list.Through+1); list.Through != 0 && (!list.More || from > upTo) {
-				break
+	all := slices.DeleteFunc(s.running(wire.RoleStorage), func(node Node) bool { return !slices.Contains(group.Nodes, node.ID) })
+	listed, open := map[Node]bool{}, map[wire.Slot][]Node{gap.After + 1: all}
+	for range maxLists {
+		next := map[wire.Slot][]Node{}
+		for _, from := range slices.Sorted(maps.Keys(open)) {
+			for i, answer := range nodes.Ask(open[from], &wire.AskLacked{AskDebts: wire.AskDebts{From: from}}) {
+				node := open[from][i]
+				list, ok := answer.(*wire.Debts)
+				if !ok {
+					continue
+				}
+				if told.add(node.ID, list); list.Through != 0 {
+					listed[node] = true
+				}
+				if rest := max(from, list.Through+1); list.Through == 0 || (list.More && rest <= upTo) {
+					next[rest] = append(next[rest], node)
+				}
 			}
 		}
-		if !listed {
-			told.unlisted++
-		}
+		open = next
 	}
+	told.unlisted = len(all) - len(listed)
 	return told
+}
+
+func (d *debts) add(node wire.NodeID, list *wire.Debts) {
+	d.striped.Add(node, d.group, list)
+	for _, b := range list.Batches {
+		seats := d.seats[b]
+		seats.Add(node.Index)
+		d.seats[b] = seats
+	}
 }
 
 func (s *Survey) anySilentIn(group uint8) bool {

@@ -55,23 +55,33 @@ func (k *savedStates) at(end *End, chain wire.ChainID) []*wire.SavedState {
 		for i := range end.Tail {
 			ask.Tail = append(ask.Tail, end.Tail[i].Hash())
 		}
-		for _, v := range k.executors(chain) {
-			k.told[key] = append(k.told[key], k.ask(v, ask))
-		}
+		k.told[key] = k.ask(k.executors(chain), ask)
 	}
 	return k.told[key]
 }
 
-func (k *savedStates) ask(v *Survivor, ask *wire.AskSavedState) *wire.SavedState {
-	for ; v != nil; k.waited++ {
-		if told, _ := k.nodes.Ask([]Node{v.Node}, ask)[0].(*wire.SavedState); told == nil || !told.Later {
-			return told
-		}
-		if k.waited >= savingLooks || k.nodes.Wait(lookEvery) != nil {
-			break
+// ask asks all at once, and again those that are about to save.
+func (k *savedStates) ask(executors []*Survivor, ask *wire.AskSavedState) []*wire.SavedState {
+	told := make([]*wire.SavedState, len(executors))
+	var asked []Node
+	for _, v := range executors {
+		if v != nil {
+			asked = append(asked, v.Node)
 		}
 	}
-	return nil
+	for ; ; k.waited++ {
+		var later []Node
+		for i, answer := range k.nodes.Ask(asked, ask) {
+			if state, _ := answer.(*wire.SavedState); state != nil && state.Later {
+				later = append(later, asked[i])
+			} else {
+				told[slices.IndexFunc(executors, func(v *Survivor) bool { return v != nil && v.Node == asked[i] })] = state
+			}
+		}
+		if asked = later; len(asked) == 0 || k.waited >= savingLooks || k.nodes.Wait(lookEvery) != nil {
+			return told
+		}
+	}
 }
 
 // slotOf takes silence for the genesis, and believes no slot past the end.

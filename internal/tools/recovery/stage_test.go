@@ -224,6 +224,8 @@ func (s *stage) Wait(d time.Duration) error {
 	return nil
 }
 
+func (s *stage) Elapsed() time.Duration { return s.now.Std().Sub(time.Unix(0, 0)) }
+
 func (s *stage) survey(moved ...recovery.Node) *recovery.Survey {
 	survey, err := recovery.Take(s.network.After(0), s, recovery.Leads{Moved: moved}, time.Minute)
 	require.NoError(s, err)

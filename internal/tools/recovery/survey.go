@@ -48,6 +48,8 @@ type Nodes interface {
 	Introduce(to []Node, n *wire.Network)
 	// Wait lets time pass. Its error ends the step that is under way.
 	Wait(time.Duration) error
+	// Elapsed is the time since any fixed moment. Questions take time too.
+	Elapsed() time.Duration
 }
 
 // Survivor is a node that has answered.
@@ -104,6 +106,8 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 	if err != nil {
 		return nil, err
 	}
+	began := nodes.Elapsed()
+	impatient := func() bool { return nodes.Elapsed()-began >= patience }
 	look := func() *Survey {
 		found := askLogStates(nodes, asked, 0)
 		var outdated []Node
@@ -119,10 +123,10 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		return s
 	}
 	s, grown, quiet := look(), 0, 0
-	for waited := time.Duration(0); ; waited += lookEvery {
+	for {
 		if s.outdated != nil {
 			return nil, s.outdated
-		} else if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || waited >= patience) {
+		} else if (s.Runs || quiet >= standingLooks) && (!s.Unsettled || impatient()) {
 			late, err := findNodes(n, nodes, leads.Moved, asked) // they may have been starting
 			if err != nil {
 				return nil, err
@@ -135,7 +139,7 @@ func Take(n *wire.Network, nodes Nodes, leads Leads, patience time.Duration) (*S
 		}
 		before := s
 		if s, quiet = look(), quiet+1; s.FinalSlot() > before.FinalSlot() {
-			if quiet = 0; s.orderedSince(before) || waited >= patience {
+			if quiet = 0; s.orderedSince(before) || impatient() {
 				grown++
 			}
 		}

@@ -62,3 +62,28 @@ func TestALiarCannotEndASurveyWithNewerRules(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, lastSlot, survey.FinalSlot())
 }
+
+// hanging is a stage whose storage nodes wait for their archives, so that a question for their debts takes all its time.
+type hanging struct{ *stage }
+
+const questionPatience = 5 * time.Second
+
+func (s hanging) Ask(to []recovery.Node, question wire.Message) []wire.Message {
+	if _, waits := question.(*wire.AskLacked); waits && len(to) > 0 {
+		s.now = s.now.Add(questionPatience)
+		return make([]wire.Message, len(to))
+	}
+	return s.stage.Ask(to, question)
+}
+
+func TestASurveyEndsInItsTimeWhileArchivesHang(t *testing.T) {
+	const patience = 30 * time.Second
+	s := hanging{newStage(t)}
+	s.restore(700)
+	s.each(wire.RoleStorage, 0, 12, func(l *wire.LogState) { l.Complete, l.Owed = 300, 40 })
+	began := s.Elapsed()
+	survey, err := recovery.Take(s.network.After(0), s, recovery.Leads{}, patience)
+	require.NoError(t, err)
+	require.True(t, survey.Unsettled)
+	require.LessOrEqual(t, s.Elapsed()-began, patience+2*questionPatience)
+}
