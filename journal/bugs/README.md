@@ -369,6 +369,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A query that looped kept a shared executor's seat from starting again](looping-query-keeps-a-seat-down.md)
 - [`loss` advised a step that lost payments which an executor still had](loss-advises-a-needless-forfeit.md)
 - [`loss show` said that a chain keeps effects which no executor had](loss-claims-effects-are-kept.md)
+- [`loss show` waited for dead nodes at each question](loss-show-waits-for-the-dead.md)
 - [Lost batches next to lost slots cannot be given up](loss-stalls-at-lost-slots.md)
 - [A storage node counted as holding an archive that it had lost](lost-archive-counts-as-held.md)
 - [One lost batch stopped every chain for good](lost-batch-stops-every-chain.md)
@@ -524,6 +525,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A storage node's rebuild, restore or new index never ended](rebuild-never-ends.md)
 - [An ordinary message passed for a payment](receipt-passes-for-payment.md)
 - [`recover` suggested an end before slots that a pack had](recover-ends-before-a-pack.md)
+- [`recover` hung for minutes beside a silent bucket](recover-hangs-beside-a-silent-bucket.md)
 - [A recovery dropped the only state of slots that it could have kept](recovery-drops-the-state-of-a-kept-slot.md)
 - [A recovery lost an owner's objection](recovery-loses-an-objection.md)
 - [A recovery does not say that clients have lost all gateways](recovery-strands-clients.md)

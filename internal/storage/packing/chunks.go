@@ -26,6 +26,7 @@ type chunks struct {
 	next         uint64
 	asks         map[uint64]*chunkAsk
 	suspectUntil [wire.MaxMembers]int
+	ignoredAt    [wire.MaxMembers]int // the tick of the latest question that each has left unanswered
 	serving      [wire.MaxMembers]int
 	provers      map[wire.Pack]*pack.Prover
 }
@@ -55,11 +56,12 @@ func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), 
 	}
 	k, a := &c.chunks, &chunkAsk{pack: p, at: at, from: from, done: done}
 	k.next++
-	id, member := k.next, c.members().Nodes[from]
+	id, member, askedAt := k.next, c.members().Nodes[from], c.ticks
 	k.asks[id] = a
 	a.timer = c.cfg.After(slowChunk+c.cfg.RoundTrip(member), func() {
 		a.timer = c.cfg.After(lostChunk, func() {
 			delete(k.asks, id)
+			k.ignoredAt[from] = max(k.ignoredAt[from], askedAt)
 			done(nil, false)
 		})
 		if slow != nil {
@@ -67,6 +69,11 @@ func (c *Core) getChunk(p *wire.Pack, at pack.Address, from uint8, slow func(), 
 		}
 	})
 	c.cfg.Send(&wire.AskChunk{Request: id, Pack: *p, Stripe: at.Stripe, Row: uint32(at.Row)}, member)
+}
+
+// isGone reports whether a member has left a question unanswered, and has said nothing since it was asked. One that runs speaks each second.
+func (c *Core) isGone(member uint8) bool {
+	return c.turns.peers[member].heardAt < c.chunks.ignoredAt[member]
 }
 
 func (c *Core) hearChunk(from uint8, m *wire.FoundChunk) {

@@ -19,6 +19,7 @@ type gathering struct {
 	relied  int  // answers that are neither in nor slow
 	open    int  // answers that are not in
 	widened bool // a wanted chunk may not come
+	skips   bool // members that are gone, so a shortfall waits for the others' answers and names only those
 	done    func([]pack.Checked)
 
 	rebuilds   []wire.ChunkDigest // nil until a chunk of an added stripe has come
@@ -52,6 +53,8 @@ func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Ch
 	}
 	slices.SortStableFunc(g.untried, func(a, b uint8) int { return rank(a) - rank(b) })
 	g.widened, g.unheard = slices.ContainsFunc(wanted, isSuspect), slices.Clone(g.untried)
+	g.untried = slices.DeleteFunc(g.untried, c.isGone)
+	g.skips = len(g.untried) < holders
 	c.stepGathering(g)
 	return g
 }
@@ -89,7 +92,7 @@ func (c *Core) stepGathering(g *gathering) {
 			heard(chunk != nil)
 		})
 	}
-	tooFew := g.have+g.open < g.enough && (g.widened || g.open == 0) && !g.mayGetWanted()
+	tooFew := g.have+g.open < g.enough && ((g.widened && !g.skips) || g.open == 0) && !g.mayGetWanted()
 	if done := g.done; len(g.untried) == 0 && (tooFew || c.awaitsOnlySilent(g)) {
 		g.done, g.short = nil, g.shortfall()
 		c.cfg.After(0, func() { done(nil) })
