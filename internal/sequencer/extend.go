@@ -18,7 +18,7 @@ import (
 // the number of those segments. They come to the disk.
 func Extend(cfg node.Config) (int, error) { return ExtendNoting(cfg, nil) }
 
-// ExtendNoting is Extend that names the segments whose later pieces it leaves out, since the archive has lost an earlier one.
+// ExtendNoting is Extend that names the segments that the archive has lost, whole or in part.
 func ExtendNoting(cfg node.Config, hole func(segment string)) (int, error) {
 	if err := ensureJournal(cfg); err != nil {
 		return 0, err

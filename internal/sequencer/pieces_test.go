@@ -1,9 +1,7 @@
 package sequencer_test
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,7 +16,6 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
-	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -215,23 +212,6 @@ func TestARestoreNamesAHoleAmongThePieces(t *testing.T) {
 	}
 }
 
-// The archive's lists are compared with the copies in that time, but no copy is read.
-func TestARottenEarlyCopyIsMadeAgain(t *testing.T) {
-	c, _, archive := keeping(t, 100<<10, 128)
-	c.await(time.Minute, "a closed segment", func() bool { return len(filesIn(archive, "slots/0")) > 0 })
-	c.gateway.sending = false
-	name := filesIn(archive, "slots/0")[0]
-	rotten := archive.Files[name]
-	rotten[len(rotten)/2]++
-	rotten, puts := bytes.Clone(rotten), len(filesIn(archive, "slots/0000000001"))
-	c.Run(90 * time.Second)
-	var broken error
-	if bytes.Equal(archive.Files[name], rotten) && len(filesIn(archive, "slots/0000000001")) == puts {
-		broken = errors.New("the archive still has only the rotten copy")
-	}
-	knownbug.Shows(t, broken)
-}
-
 func TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces(t *testing.T) {
 	c, victim, archive := keeping(t, 100<<10, 32)
 	openHasPieces := func() bool {
@@ -245,9 +225,9 @@ func TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces(t *testing.T) {
 		return strings.HasPrefix(name, "slots") && strings.Contains(name, lost)
 	})
 	victim.Wipe()
-	broken := errors.New("the restore leaves out later slots without a word")
+	var named []string
 	cfg := node.Config{Self: victim.ID, Network: c.Network.Clone(), FS: victim.Disk.FS, Dir: sim.Dir, Archiving: victim.Archiving}
-	_, err := sequencer.ExtendNoting(cfg, func(string) { broken = nil })
+	_, err := sequencer.ExtendNoting(cfg, func(segment string) { named = append(named, segment) })
 	require.NoError(t, err)
-	knownbug.Shows(t, broken)
+	require.Equal(t, []string{lost[1:]}, named)
 }

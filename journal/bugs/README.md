@@ -158,6 +158,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A dry run passed a call that a full state refuses](dry-run-passes-on-a-full-state.md)
 - [A dry run passed a call on a suspended chain](dry-run-passes-on-a-suspended-chain.md)
 - [A test's timers crashed the race detector](due-timers-crash-the-race-detector.md)
+- [A sequencer's early copies were never read, and a restore passed over a lost segment](early-copies-were-never-read.md)
 - [Positions that were taken early failed payments on a healthy network](early-positions-fail-payments.md)
 - [A call that was signed early ran after a higher number](early-signed-call-runs-late.md)
 - [One submission was stored 50 times, past all quotas](early-submission-is-stored-again.md)

@@ -109,7 +109,8 @@ type Extension struct {
 	Seal bool
 	// Unordered is called if Fetch takes files of several disks, and nothing says which disk came last.
 	Unordered func()
-	// Hole is called with the name of each segment of which Fetch leaves pieces out, since the archive has lost an earlier one.
+	// Hole is called with the name of each segment of which Fetch leaves pieces out, since the archive has lost an earlier one, and
+	// with the number of each that it has lost whole.
 	Hole func(segment string)
 	// Before is called ahead of the first change.
 	Before func() error
@@ -179,6 +180,11 @@ func (s *segments) later(how Extension, damaged *reported) (map[Segment]Twin, er
 	}
 	if hollow != nil {
 		return nil, hollow
+	}
+	if how.Fetch && how.Hole != nil {
+		for _, segment := range missingFrom(files, last) {
+			how.Hole(fileName(segment, identity{})[:numberDigits])
+		}
 	}
 	own, ownSize := s.identityOf(last), int64(0)
 	if s.has(last) {

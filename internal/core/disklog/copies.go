@@ -18,6 +18,9 @@ type copies struct {
 	last    segmentPiece     // that the archive has taken
 	checked time.Time        // when the archive's lists were last compared with these
 
+	round    *Round // of recheck.go; nil until the first check
+	rechecks int    // of its next segment
+
 	busy      bool
 	failed    Segment // as for moves
 	rest      time.Duration
@@ -152,7 +155,7 @@ func (a *Archiver) checkCopies() {
 			delete(c.sealed, segment)
 		}
 		c.busy, c.last, c.checked = false, last, a.cfg.Now()
-		a.startCopy()
+		a.recheck()
 	})
 }
 

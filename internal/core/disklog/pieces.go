@@ -21,6 +21,9 @@ import (
 // Pieces lie apart from the segments, whose lists they would make a hundred times as long.
 const piecesSuffix = "-pieces"
 
+// lookAhead numbers past the last segment that is found are searched for pieces, since those between may be lost. Each takes a list.
+const lookAhead = 16
+
 var pieceShape = regexp.MustCompile(`^(.*)\.from-(\d+)-to-(\d+)$`)
 
 // segmentPiece is a segment's bytes from one offset up to another.
@@ -127,7 +130,7 @@ func (s *segments) withPieces(files []node.ArchivedFile, from Segment, hole func
 		n.digest = 0
 		sizes[n] = max(sizes[n], file.Size)
 	}
-	for segment, highest := max(from, 1), max(from, highestOf(files)); segment <= highest+1; segment++ {
+	for segment, highest := max(from, 1), max(from, highestOf(files)); segment <= highest+lookAhead; segment++ {
 		found, err := s.joinPieces(segment)
 		if err != nil {
 			return nil, err
@@ -147,6 +150,22 @@ func (s *segments) withPieces(files []node.ArchivedFile, from Segment, hole func
 	}
 	s.archive.Archive = view
 	return files, nil
+}
+
+// missingFrom lists the numbers from one on of which an archive has nothing, though it has a later one.
+func missingFrom(files []node.ArchivedFile, from Segment) (missing []Segment) {
+	found := map[Segment]bool{}
+	for _, file := range files {
+		if n, ok := parseName(file.Name); ok && file.Size > 0 {
+			found[n.segment] = true
+		}
+	}
+	for segment, highest := max(from, 1), highestOf(files); segment < highest; segment++ {
+		if !found[segment] {
+			missing = append(missing, segment)
+		}
+	}
+	return missing
 }
 
 // pieced is an archive that reads some segments from their pieces.

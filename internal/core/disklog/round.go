@@ -40,8 +40,12 @@ type readMark struct {
 // LoadRound goes by the clock if it has no file, so that a node which often loses its disk still comes to every segment.
 // It then counts every file as read now.
 func LoadRound(cfg node.Config, dir string, last Segment) *Round {
+	return loadRound(cfg, dir, roundName, last)
+}
+
+func loadRound(cfg node.Config, dir, name string, last Segment) *Round {
 	r, now := new(Round), cfg.Now()
-	file, data := loadKept(cfg, dir, roundName, func() []byte { return codec.Encode(r) })
+	file, data := loadKept(cfg, dir, name, func() []byte { return codec.Encode(r) })
 	if codec.Decode(data, r) != nil || len(r.earlier) == 0 {
 		period := uint64(ReadAllWithin / time.Second)
 		*r = Round{read: Segment(uint64(now.Unix()) % period * uint64(last) / period), began: now, earlier: []readMark{{1, now}}}

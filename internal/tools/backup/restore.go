@@ -38,7 +38,7 @@ type Restored struct {
 	Taken    time.Time `json:"taken,omitzero"` // of the backup
 	// FromArchive is the number of later segments that the node's archive had.
 	FromArchive int `json:"segments_from_archive"`
-	// Holes names the segments whose later pieces were left out, since the archive has lost an earlier one.
+	// Holes names the segments that the archive has lost, whole or in part.
 	Holes []string `json:"holes,omitempty"`
 }
 

@@ -129,7 +129,7 @@ func describeRestored(w io.Writer, r backup.Restored) {
 	}
 	fmt.Fprintf(w, "%s is restored %s, in era %x. Its key is %s.\n", safe(r.Node), source, r.Era[:4], r.Key)
 	for _, segment := range r.Holes {
-		fmt.Fprintf(w, "Its archive has lost a piece of %s, so the slots in the later pieces are left out. "+
+		fmt.Fprintf(w, "Its archive has lost segment %s or a piece of it, so some slots are left out. "+
 			"Restore the other sequencers too before you recover, since their archives may have those slots.\n", safe(segment))
 	}
 }
