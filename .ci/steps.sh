@@ -198,7 +198,7 @@ other_libraries() {
 }
 
 # The tests of these packages run their code on one goroutine, so they can show no race. race_workloads runs the same code on threads.
-unthreaded='/(apps|examples|internal/(core/follower|executor/(checkpoint|history)|gateway|protocol/(ledger|wire)|sequencer|storage|testing/simulate))(/|$)'
+unthreaded='/(apps|examples|internal/(core/follower|executor/(checkpoint|history)|gateway|protocol/wire|sequencer|storage|testing/simulate))(/|$)'
 
 # Short mode leaves out the longest runs, which the race detector would slow tenfold.
 race() { grep -Ev "$unthreaded" | xargs go test -race -short -timeout "$1"; }
@@ -287,11 +287,13 @@ upgrade_from_c054976b() {
 upgrade_from_9e40df52() {
 	scripts/upgrade 9e40df52 rolling 8600
 	scripts/upgrade 9e40df52 at-once 8600
+	scripts/upgrade 9e40df52 steps 8600
 }
 
 upgrade_from_b351aa6b() {
 	scripts/upgrade b351aa6b rolling 8800
 	scripts/upgrade b351aa6b at-once 8800
+	scripts/upgrade b351aa6b steps 8800
 }
 
 # From the last release, with no outage. Nothing may be refused or aborted.
