@@ -38,6 +38,7 @@ type link struct {
 	wanted        chan struct{} // closed when its rest ends. Only the link's connection begins one
 	used          bool          // since closeIfUnused last looked
 	pauses        pauses
+	full          fullness
 	received      uint64        // by the socket, at the last check
 	arrivingSince time.Duration // of a reply that is not whole yet, or zero. It may be the answer to any attempt
 	arrivedAt     time.Duration // when more last came of a reply that takes a while

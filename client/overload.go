@@ -63,6 +63,11 @@ func (p *pauses) extend(t traffic, e *Error, took, now time.Duration) {
 	}
 }
 
+// lately reports whether a pause still counts as evidence that the gateway has no room for others' work.
+func (p *pauses) lately(now time.Duration) bool {
+	return p.until != 0 && now <= p.until+slowPenalty.Least
+}
+
 // stopping is find for a request. A submission that may be ordered already is never stopped, and one that was sent in an
 // earlier call is not for a lagging chain, since the gateway may have its outcome.
 func (p *pauses) stopping(r *request, now time.Duration) *Error {

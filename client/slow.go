@@ -92,7 +92,7 @@ func (d *dispatcher) judgeSlowness(now time.Duration) {
 		case now < l.stuttersUntil:
 			slow++
 		}
-		d.mayShift = d.mayShift && len(l.attempts) <= mostMoved && (l.pauses.until == 0 || now > l.pauses.until+slowPenalty.Least)
+		d.mayShift = d.mayShift && len(l.attempts) <= mostMoved && !l.pauses.lately(now)
 	}
 	hasRoom := func(without, oneIn int) bool {
 		return d.mayShift && without <= max(len(f.usual())/oneIn, min(len(f.usual())-1, 1))

@@ -177,6 +177,7 @@ export class Caller {
         inquire,
         traffic,
         following,
+        isBusy: this.#home.isBusy,
         bytes,
         network: this.network,
         budget: this.#budget,

@@ -9,6 +9,7 @@ import { Failover, isFinal, secondOpinionMs } from "./failover.js";
 import { borrowed, turnedAway } from "./fate.js";
 import type { Gateway } from "./gateways.js";
 import { accountOf, backoffMs, maxBackoffMs, outage, overdue, type RetryBudget, type Traffic } from "./overload.js";
+import { leastPenaltyMs } from "./slow.js";
 import { leastSilenceMs } from "./stream/connection.js";
 import { onBytes } from "./transport.js";
 import type { Member, Turn } from "./turn.js";
@@ -126,6 +127,8 @@ export interface Plan<T> {
   traffic?: Traffic | undefined;
   /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
   following?: boolean;
+  /** The client has a connection to every gateway. */
+  isBusy?: boolean;
   /** The request's size. */
   bytes?: number;
   network: { revision: number };
@@ -451,8 +454,26 @@ class Pursuit<T> implements Member {
     return this.#open.every(isOut) || this.plan.budget.spend(overdue, now);
   }
 
+  /**
+   * A full gateway may only be slow, so a busy client's submission turns to one that has refused nothing lately. If the network is
+   * full, that soon refuses too. One that follows others of its signer, or may be ordered, stays where it is.
+   */
+  #seekRoom(now: number): void {
+    const [{ traffic, isBusy }, [usual]] = [this.plan, this.#idle];
+    if (!isBusy || traffic?.kind !== "submissions" || !usual?.pauses.lasted(now - leastPenaltyMs)) return;
+    if (this.#exposed || this.#open.length > 0 || this.#turn?.isFirst === false) return;
+    if ((usual.pauses.find(traffic, now) ?? this.#lastError)?.code !== "overloaded") return;
+    const hasRoom = (other: Gateway) =>
+      this.#isWelcome(other, now) &&
+      !other.pauses.lasted(now - leastPenaltyMs) &&
+      !this.#failover?.isRefusedForGoodBy(other);
+    const other = this.#idle.find(hasRoom);
+    if (other) this.#prefer(other);
+  }
+
   #launch(): void {
     this.#movesTo = undefined;
+    this.#seekRoom(performance.now());
     const { patienceMs, network, traffic } = this.plan;
     const gateway = this.#idle.shift();
     if (!gateway) {

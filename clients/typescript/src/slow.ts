@@ -8,7 +8,8 @@ import type { Network } from "./network.js";
 import { longestTimingMs, timedBytes } from "./stopwatch.js";
 
 /** How long evidence counts. That grows for a gateway that lags again soon, since it may be quick only while it has no load. */
-const [leastPenaltyMs, mostPenaltyMs] = [5_000, 80_000];
+export const leastPenaltyMs = 5_000;
+const mostPenaltyMs = 80_000;
 /** A client leaves one gateway in four for stuttering, since a pause that many share is no reason to move, and up to half in all. */
 const [stutterOneIn, lagOneIn] = [4, 2];
 /** Gateways are judged as submissions come and go, but no more often than this. */

@@ -4,9 +4,10 @@ import { test } from "node:test";
 import { HarborlineError, Unsent } from "../src/errors.js";
 import { Gateway } from "../src/gateways.js";
 import { type Account, accountOf, overdue, Pauses, RetryBudget, type Traffic } from "../src/overload.js";
-import { pursue } from "../src/pursuit.js";
+import { type Attempt, pursue } from "../src/pursuit.js";
 import * as fake from "./fake.js";
 import { rejectsWith } from "./support.js";
+import { simulateTime, sleep } from "./time.js";
 
 const refusal = (code: string, chain?: string, retryAfterMs = 1) =>
   Object.assign(new HarborlineError(code, "", { chain, retryAfterMs }), { declined: true });
@@ -83,4 +84,34 @@ test("a lagging chain is still asked about a submission that was sent before", a
   const gateway = refusing(() => refusal("chain_lagging", "a", 1_000), 0);
   for (const copies of [1, 0, 1]) await rejectsWith(gateway.send(copies), "chain_lagging");
   assert.equal(gateway.asked, 2);
+});
+
+/** Sends five submissions in turn. Their usual gateway refuses them in the chain's name, and the other takes them. */
+async function besideRoom(code: string, isBusy: boolean) {
+  const gateways = [1, 2].map((port) => new Gateway(`http://127.0.0.1:${port}`, fake.network, {}));
+  const plan = {
+    gateways,
+    network: fake.network,
+    budget: new RetryBudget(),
+    traffic: on("a"),
+    isBusy,
+    signal: undefined,
+  };
+  const times = { patienceMs: 60_000, retryForMs: 100, timeoutMs: 60_000 };
+  const attempt = ({ gateway }: Attempt) =>
+    gateway === gateways[0] ? Promise.reject(refusal(code, "a", 10)) : Promise.resolve("taken");
+  const ends = new Set<string>();
+  for (let i = 0; i < 5; i++) {
+    const end = pursue({ ...plan, ...times, attempt, submission: { copies: 0 } });
+    ends.add(await end.catch((error: unknown) => (error as HarborlineError).code));
+  }
+  return [...ends];
+}
+
+test("a busy client gives what one gateway has no room for to another, unless the chain lags", async (t) => {
+  const within = simulateTime(t);
+  await within(sleep(10), 100);
+  assert.deepEqual(await within(besideRoom("overloaded", true), 5_000), ["taken"]);
+  assert.deepEqual(await within(besideRoom("overloaded", false), 5_000), ["overloaded"]);
+  assert.deepEqual(await within(besideRoom("chain_lagging", true), 5_000), ["chain_lagging"]);
 });

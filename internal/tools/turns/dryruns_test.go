@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func TestNoFloodOfLargeDryRunsKeepsAnotherWaiting(t *testing.T) {
@@ -123,4 +125,42 @@ func TestRunsThatFailOrBurnTheirGasLoseTheRoomThatCheapOnesGained(t *testing.T) 
 			all.Wait()
 		})
 	}
+}
+
+// Nothing tells a costly run from a cheap one before it has run.
+func TestAnAskerThatTurnsToCostlyRunsKeepsNoOtherWaiting(t *testing.T) {
+	othersWait := func(cheapRuns int) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			d, executor := NewDryRuns[int](), make(chan struct{}, 1)
+			run := func(asker int, gas, used uint64) {
+				assert.NoError(t, d.Run(t.Context(), asker, Cost{Gas: gas}, func() (uint64, error) {
+					executor <- struct{}{}
+					time.Sleep(time.Duration(used) * 10 * time.Nanosecond)
+					<-executor
+					return used, nil
+				}))
+			}
+			var flood sync.WaitGroup
+			defer flood.Wait()
+			for i := range cheapRuns + 2*widest {
+				used := uint64(share)
+				if i < cheapRuns {
+					used = 21_000
+				}
+				flood.Go(func() { run(1, share, used) })
+				synctest.Wait()
+			}
+			time.Sleep(lease / 4) // by which the cheap ones have ended
+			began := time.Now()
+			run(0, 21_000, 21_000)
+			took = time.Since(began)
+		})
+		return took
+	}
+	require.Less(t, othersWait(0), lease)
+	var broken error
+	if took := othersWait(10 * widest); took >= lease {
+		broken = fmt.Errorf("another's small run took %v", took)
+	}
+	knownbug.Shows(t, broken)
 }
