@@ -620,6 +620,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A slow archive never got a segment, and a dead connection was kept](slow-archive-takes-nothing.md)
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
+- [Slow gateways refused work while another had room](slow-gateways-refuse-beside-one-with-room.md)
 - [The Go client never connected while a name server was down](slow-name-server-is-a-silent-gateway.md)
 - [A long wait and a slow report ended as `timeout`](slow-report-after-a-wait.md)
 - [Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)](slow-reports-look-like-a-hot-key.md)
