@@ -10,7 +10,8 @@ import (
 )
 
 // No slice shows a pack. So the sequencers name the slot that ordered the group's newest, and its block names the slot of the one before.
-// That walk takes a block for each pack, and a lost slot's block comes from a later pack. A node that is far behind takes what more of its peers say than may lie.
+// That walk takes a block for each pack, and a lost slot's block comes from a later pack, or else from stranded.go.
+// A node that is far behind takes what more of its peers say than may lie.
 
 // recentPacks stay in memory though the host's index has them, and so do as many that were looked up there.
 const recentPacks = 8
@@ -244,6 +245,9 @@ func (c *Core) walkBack(slot wire.Slot, later []walked) {
 	if c.cfg.LostSlots.Has(slot) {
 		if at := slices.IndexFunc(later, func(w walked) bool { return w.Pack.Slots().Has(slot) && !w.Pack.Empty() }); at >= 0 {
 			c.walkInPack(g.walk, new(later[at].Pack), slot, step)
+		} else if packs := c.strandedAt(slot, later); packs != nil {
+			g.walk.done = nil
+			step(packs)
 		}
 	}
 }

@@ -106,6 +106,8 @@ type Core struct {
 	queue   queue
 	reads   reads
 
+	stranded strandedPacks
+
 	builds    []*build
 	verifying map[*offer]bool
 	shelving  map[wire.Pack]bool // the stripes whose files are being stored, mended or moved
@@ -131,10 +133,15 @@ func Start(cfg node.Config, host Host, ordered iter.Seq[wire.CatalogEntry], held
 	if err := c.shelf.requireArchive(); err != nil {
 		return nil, err
 	}
+	var ofLostSlots strandedPacks
 	for o := range ordered {
+		if cfg.LostSlots.Has(o.At) {
+			ofLostSlots = append(ofLostSlots, strandedPack{o, c.catalog.newest().At})
+		}
 		c.catalog.add(o)
 		c.catalog.trim(o.Pack.Last)
 	}
+	c.keepStranded(ofLostSlots)
 	c.beginAdding(addedThrough)
 	c.recallHeld(heldThrough)
 	return c, c.clearDrafts()
