@@ -39,7 +39,9 @@ func (c *Core) gather(p *wire.Pack, row int, wanted []uint8, done func([]pack.Ch
 	g := &gathering{pack: p, row: row, wanted: wanted, got: make([][]byte, max(holders, int(p.Coding.Shards))), enough: int(p.Coding.Needed), done: done}
 	isSuspect := func(member uint8) bool { return c.ticks < c.chunks.suspectUntil[member] || c.isSilent(member) }
 	rank := func(stripe uint8) int {
-		if isSuspect(stripe) {
+		if c.isSilent(stripe) {
+			return 4
+		} else if isSuspect(stripe) {
 			return 3
 		} else if pack.IsAdded(p, stripe) {
 			return 2
