@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -126,4 +128,30 @@ func TestNodesThatHaveAllBeenDownSignForABatchThatHasWaitedForThem(t *testing.T)
 	r.send(b)
 	r.Run(2 * slotEvery)
 	require.Len(t, b.receipts, 9)
+}
+
+func TestOnASlowLogANodeIsReadyAsSoonBesideAGatewayOrAPeerThatIsOut(t *testing.T) {
+	for name, stage := range map[string]func(*rig){
+		"a gateway is silent": func(r *rig) {
+			tells := r.Filter
+			r.Filter = func(from, to *sim.Node, m wire.Message) wire.Message {
+				if _, is := m.(*wire.OpenBatches); is && from.ID.Index == 1 {
+					return nil
+				}
+				return tells(from, to, m)
+			}
+		},
+		"a peer is down": func(r *rig) { r.nodes[11].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newClosingRig(t, nil)
+			stage(r)
+			r.loseAReceipt()
+			var broken error
+			if !r.crawl(batchLife * 3 / 4) {
+				broken = errors.New("it waits for a batch's whole life")
+			}
+			knownbug.Shows(t, broken)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package disklog_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,7 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/core/disklog"
+	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -66,4 +70,23 @@ func TestARottenDiskSpoilsNoEarlyCopy(t *testing.T) {
 	for name, data := range sound {
 		require.True(t, bytes.Equal(data, k.archive.Files[name]), name)
 	}
+}
+
+// That release made no early copies, as this log makes none.
+func TestARestoreFromAnArchiveThatOnlyTheLastReleaseWroteHasTheClosedSegments(t *testing.T) {
+	k := addKeeper(t, sim.NewWorld(1, network), wire.NodeID{Role: wire.RoleSequencer})
+	k.node.Archiving.KeepBytes = 2 * int64(k.node.Archiving.SegmentBytes)
+	k.start()
+	k.write("abcdefghijklm")
+	k.node.Wipe()
+	cfg := node.Config{Network: network, Archiving: k.node.Archiving, FS: k.node.Disk.FS, Dir: sim.Dir}
+	_, err := disklog.Extend(cfg, "log", disklog.Extension{Fetch: true})
+	require.NoError(t, err)
+	k.start()
+	require.Contains(t, k.all(), "abcdef")
+	var broken error
+	if !strings.Contains(k.all(), "abcdefghijkl") {
+		broken = fmt.Errorf("it has only %q", k.all())
+	}
+	knownbug.Shows(t, broken)
 }

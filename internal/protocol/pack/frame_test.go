@@ -10,8 +10,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/harborline/internal/base/unzstd"
 	"harborline.example/harborline/internal/protocol/pack"
 	"harborline.example/harborline/internal/protocol/wire"
+	"harborline.example/harborline/internal/testing/knownbug"
 )
 
 func storyOf(data []byte) *story {
@@ -77,4 +79,16 @@ func TestAFrameThatTheLibraryRefusesIsReadAllTheSame(t *testing.T) {
 	plain, err := pack.Expand(pack.Frame{Stored: uint32(len(frame)), Plain: 72}, frame)
 	require.NoError(t, err)
 	require.Equal(t, "7bd6de665726a909ca8b9d722e03f061da5bc5ff22c508aeb56a20cca2a72c74", fmt.Sprintf("%x", sha256.Sum256(plain)), "which the reference decoder gives")
+}
+
+// Its vouchers asked only the library, whose next version may refuse this frame.
+func TestOurOwnDecoderReadsAFrameThatTheLastReleaseMayHaveCertified(t *testing.T) {
+	plain := make([]byte, 10_000)
+	frame := zstd.EncodeTo(nil, plain)
+	frame[4] |= 0x10 // an unused bit
+	expanded, err := pack.Expand(pack.Frame{Stored: uint32(len(frame)), Plain: uint32(len(plain))}, frame)
+	require.NoError(t, err)
+	require.Equal(t, plain, expanded)
+	_, broken := unzstd.Decode(frame, len(plain), nil)
+	knownbug.Shows(t, broken)
 }
