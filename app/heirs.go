@@ -67,7 +67,8 @@ func takeBequest(ctx *Context, b authority.Bequest) (None, error) {
 				continue
 			}
 		}
-		if err := storeHeirs(ctx, heirs, !quirk.Of(ctx).OwnersBequeath); err != nil {
+		marked := !quirk.Of(ctx).OwnersBequeath && (!closed || b.Slot&authority.FromRegistered != 0)
+		if err := storeHeirs(ctx, heirs, marked); err != nil {
 			return None{}, err
 		}
 		given = append(given, heirs.Account)

@@ -22,11 +22,12 @@
 These were settled by argument.
 
 **Cost.** Two bundles for each account whose keys differ, and one more for each earlier chain if it is in the genesis data. Those chains must be running. An entry has one more byte, and a note that is never used keeps about 400 bytes.
-If a closed chain was given another source with `--keys-from`, a later `chain inherit` replaces those keys with the registered chain's.
+
+**Wrong guess.** That all of a closed chain's list could be marked. A test on real processes opened one with `--keys-from`, and a later `chain inherit` brought back the registered chain's staler keys. A list now says whether it is from that chain, and any other counts as the account's own choice.
 
 **What is left.** Each has a test that is expected to fail.
 
 - Version 6 leaves the same state whether it has sent an account's keys or the account has named them. To replace one is to replace the other, so no rule can do it.
 - A closed chain takes its owner's word. To confirm its list would need its executors to run, and would gain nothing, since the same owner writes the genesis data, which can name keys too.
 
-**Tests.** `TestInheritedKeysGiveWayToThoseThatReplacedThem`, `TestKeysOfTheGenesisDataGiveWayOnceEachPossibleSourceAgrees` and `TestAFalseBequestHindersNoCall` in `resolve`, and `TestKeysOfTheGenesisDataGiveWayOnlyIfAllTheirPossibleSourcesAgree` in `cli`.
+**Tests.** `TestInheritedKeysGiveWayToThoseThatReplacedThem`, `TestKeysOfTheGenesisDataGiveWayOnceEachPossibleSourceAgrees` and `TestAFalseBequestHindersNoCall` in `resolve`, and `TestKeysOfTheGenesisDataGiveWayOnlyIfAllTheirPossibleSourcesAgree` and `TestAClosedChainsKeysGiveWayOnlyToTheChainThatTheyCameFrom` in `cli`.

@@ -309,18 +309,20 @@ func TestInheritedKeysGiveWayToThoseThatReplacedThem(t *testing.T) {
 	session := app.KeyChange{Add: []app.Grant{{Key: app.Account{9}, Role: app.SessionKey, Methods: []string{"run"}, Expires: timeOf(1000).Std().Unix()}}}
 	for name, c := range map[string]struct {
 		closed      bool
+		list        uint64
 		change      *app.KeyChange
 		owner, gone byte
 	}{
-		"sent to an open chain":   {false, nil, 8, 7},
-		"sent to a closed one":    {true, nil, 8, 7},
-		"with a session":          {false, &session, 8, 9},
-		"unless they are changed": {false, new(newOwner(6)), 7, 8},
+		"sent to an open chain":     {false, 0, nil, 8, 7},
+		"sent to a closed one":      {true, authority.FromRegistered + 9, nil, 8, 7},
+		"unless from another chain": {true, 9, nil, 7, 8},
+		"with a session":            {false, 0, &session, 8, 9},
+		"unless they are changed":   {false, 0, new(newOwner(6)), 7, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newOpenStory(t, func(config *resolve.Config) { config.Inherits = c.closed })
 			if s.replaceOn(witness, 1, 1, 7); c.closed {
-				s.requireCommit(s.tx(founder).bequeathing(9, 0, 1, 1, 7))
+				s.requireCommit(s.tx(founder).bequeathing(c.list, 0, 1, 1, 7))
 			} else {
 				s.inherits(ownedBy(1, 7))
 			}

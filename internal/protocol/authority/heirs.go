@@ -42,6 +42,10 @@ type Bequest struct {
 	Heirs  []Heirs `json:"heirs,omitempty"`
 }
 
+// FromRegistered is added to a Bequest's Slot if the list was read from the chain that the registry names. Only such keys give way to that
+// chain's word later, since another source's may be newer. It is no field, which earlier rules would refuse.
+const FromRegistered = 1 << 52
+
 // Heirs are the keys that a new chain gives an account.
 type Heirs struct {
 	Account  sig.PublicKey   `json:"account"`

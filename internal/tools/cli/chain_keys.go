@@ -137,7 +137,11 @@ func (b *bequest) send(a *approval) error {
 		in.note("Accounts with keys to take from %s: %d, in up to %s of state.", source, b.listed, humanize.IBytes(inherit.StateBytes(heirs)))
 		err = b.makeRoom(inherit.StateBytes(heirs))
 	}
-	for parts := inherit.Bequests(heirs, uint64(slot)); err == nil && len(parts) > 0; {
+	list := uint64(slot)
+	if b.source == in.client.Network().Chain(b.chain).Options.KeysFrom {
+		list += authority.FromRegistered
+	}
+	for parts := inherit.Bequests(heirs, list); err == nil && len(parts) > 0; {
 		some, until := parts[:min(len(parts), partsAtOnce)], untilFinal
 		if parts = parts[len(some):]; len(parts) == 0 {
 			until = b.until

@@ -250,6 +250,28 @@ func TestKeysOfTheGenesisDataGiveWayOnlyIfAllTheirPossibleSourcesAgree(t *testin
 	}
 }
 
+func TestAClosedChainsKeysGiveWayOnlyToTheChainThatTheyCameFrom(t *testing.T) {
+	f := newFounder(t)
+	f.run(0, "keys new second")
+	f.run(0, "keys new third")
+	f.run(0, "account replace second --from alice --chains payments")
+	f.run(0, "account replace third --from alice --chains cards")
+	key := LocalKeyPath(LocalDir, "carol")
+	for name, flags := range map[string]string{"usual": "", "other": " --keys-from cards"} {
+		f.run(0, f.registration(name, "--key carol --key operator --out "+name+".change"))
+		require.NoError(t, os.Rename(key, "carol"))
+		f.run(0, "chain submit "+name+".change")
+		f.start(name)
+		require.NoError(t, os.Rename("carol", key))
+		f.run(0, "chain inherit "+name+flags, "is open")
+	}
+	f.run(0, "account replace bob --account alice --from second --chains payments")
+	for name, owner := range map[string]string{"usual": "bob", "other": "third"} {
+		f.run(0, "chain inherit "+name)
+		require.Equal(t, []string{"owner " + owner}, f.keysOn(name, "alice"), name)
+	}
+}
+
 func TestKeysThatChangeWhileARegistrationIsSignedAreInherited(t *testing.T) {
 	f := newFounder(t)
 	f.run(0, f.registration("early", "--out early.change"))
