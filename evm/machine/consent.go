@@ -39,7 +39,7 @@ func (y *system) watchFrames(others *tracing.Hooks) *tracing.Hooks {
 // checkConsent also finds the caller of a DELEGATECALL.
 func (y *system) checkConsent(name [4]byte) error {
 	switch {
-	case y.called && (y.isItsOwnAct() || y.names(y.caller, name)):
+	case y.called && (y.direct || y.db.GetCodeSize(y.caller) == 0 || y.names(y.caller, name)): // without code it is in its constructor
 		return nil
 	case y.called && name == selectorOfPlacing && y.placedUnasked(y.caller): // so that its funds stay within reach
 		return nil
@@ -55,13 +55,6 @@ func (y *system) checkConsent(name [4]byte) error {
 		return errNoConsent
 	}
 	return nil
-}
-
-// isItsOwnAct reports whether the caller has sent the message with its key or its errand, or is in its constructor.
-func (y *system) isItsOwnAct() bool {
-	code := y.db.GetCode(y.caller)
-	_, isWallet := types.ParseDelegation(code)
-	return y.direct || len(code) == 0 || (isWallet && y.caller == y.evm.Origin)
 }
 
 // names reports whether the code that runs for an address has a function's selector.

@@ -108,3 +108,13 @@ func TestAContractThatNamesPlaceErrandIsNotTakenByThoseWhoseCallsItPassesOn(t *t
 	}
 	knownbug.Shows(t, broken)
 }
+
+func TestAWalletsOwnTransactionLetsNoPluginPlaceItsErrand(t *testing.T) {
+	c := newNetwork(t).evm("a", withCode(logic, forward(vm.CALL, contracts.System)), withCode(somewhere, forward(vm.CALL, ann.address)),
+		func(g *machine.Genesis) {
+			g.Alloc[ann.address] = types.Account{Code: types.AddressToDelegation(logic), Balance: ether(1)}
+		})
+	placing := c.placing(contracts.System, anyErrand)
+	require.Empty(t, c.transact(c.sign(ann, &somewhere, placing.Data)).Logs)
+	require.Len(t, c.transact(c.sign(ann, &placing.To, placing.Data)).Logs, 1)
+}

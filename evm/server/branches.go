@@ -19,21 +19,24 @@ import (
 type branches [1 << 14]struct {
 	trail uint64 // of the results in their order
 	seen  uint8  // a bit for each result
+	timed bool   // an operand was the time itself
 }
 
 func branchesOf(s machine.Setting, told func(machine.Setting) any) *branches {
 	b := new(branches)
-	s.OnInstruction = b.note
+	s.OnInstruction = func(pc uint64, op byte, _, _ uint64, scope tracing.OpContext, _ []byte, _ int, err error) {
+		if err == nil { // or its operands may be missing
+			b.note(pc, vm.OpCode(op), scope, s.Time)
+		}
+	}
 	told(s)
 	return b
 }
 
-func (b *branches) note(pc uint64, op byte, _, _ uint64, scope tracing.OpContext, _ []byte, _ int, err error) {
-	if err != nil { // its operands may be missing
-		return
-	}
+func (b *branches) note(pc uint64, op vm.OpCode, scope tracing.OpContext, now uint64) {
 	var holds bool
-	switch stack, top := scope.StackData(), len(scope.StackData())-1; vm.OpCode(op) {
+	stack, top := scope.StackData(), len(scope.StackData())-1
+	switch op {
 	case vm.LT:
 		holds = stack[top].Lt(&stack[top-1])
 	case vm.GT:
@@ -58,13 +61,17 @@ func (b *branches) note(pc uint64, op byte, _, _ uint64, scope tracing.OpContext
 	}
 	place := &b[(uint64(crc32.ChecksumIEEE(address[:]))+pc)%uint64(len(b))]
 	place.trail, place.seen = (place.trail+uint64(result))*prime, place.seen|result
+	if op >= vm.LT && op <= vm.SGT && (stack[top].CmpUint64(now) == 0 || stack[top-1].CmpUint64(now) == 0) {
+		place.timed = true
+	}
 }
 
 // flipsIn reports whether a comparison comes out otherwise in a later run. Unless earlier is nil, those do not count that had been otherwise
-// in that run too: a loop over the bits of a time differs in every second.
+// in that run too, but for those of the time itself: a loop over the bits of a time differs in every second.
 func (b *branches) flipsIn(later, earlier *branches) bool {
 	for i, place := range b {
-		if place != later[i] && place.seen|later[i].seen == 3 && (earlier == nil || earlier[i] == place || earlier[i].seen == 0) {
+		if place.trail != later[i].trail && place.seen|later[i].seen == 3 &&
+			(earlier == nil || place.timed || earlier[i].trail == place.trail || earlier[i].seen == 0) {
 			return true
 		}
 	}

@@ -73,8 +73,8 @@ func (c *chain) endInDoubt(s machine.Setting, now uint64, told func(machine.Sett
 		}
 		then, inDoubt := at(end-1), true
 		switch {
-		case ends[end] == unlisted: // on the state of that time, or each contract that has stored a later one would seem to flip
-			then.State = c.store.stateAfter(c.lastBefore(end, s.Block))
+		case ends[end] == unlisted:
+			then.State = c.stateKnowing(end, open, s.Block)
 			earlier, later := then, then
 			earlier.Time, later.Time = end-2, now
 			inDoubt = branchesOf(then, told).flipsIn(branchesOf(later, told), branchesOf(earlier, told))
@@ -86,6 +86,16 @@ func (c *chain) endInDoubt(s machine.Setting, now uint64, told func(machine.Sett
 		}
 	}
 	return 0
+}
+
+// stateKnowing returns a state that has the errands with an end. If it can, that is from before the last second ahead of the end. Any
+// contract that has stored the time since then would seem to flip, as it finds that this has passed.
+func (c *chain) stateKnowing(end uint64, open []overdue, newest uint64) record.State {
+	state := c.store.stateAfter(c.lastBefore(end-1, newest))
+	if slices.ContainsFunc(open, func(o overdue) bool { return o.until == end && state(errandKey(o.id)) == nil }) {
+		return c.store.stateAfter(c.lastBefore(end, newest))
+	}
+	return state
 }
 
 // lastBefore returns the number of the last block before a time, up to a newest.

@@ -202,14 +202,41 @@ func TestAContractThatStoresTheTimeIsNotInDoubtForAnUnrelatedErrand(t *testing.T
 	start := int(l.now.Unix())
 	placed, _ := placing(common.Address{0xee}, viewed, l.now.Add(3*time.Second))
 	l.slot(time.Second, placed)
-	l.slot(2 * time.Second)
-	stored := record.Records{{Writes: []record.Write{{Key: record.SlotKey(notepads[0], word(0)), Value: big.NewInt(int64(start + 4)).Bytes()}}}}
-	result, err := json.Marshal(record.LegResult{Records: codec.Encode(&stored)})
-	require.NoError(t, err)
-	l.slot(time.Second, client.ChainOutcome{Method: record.MethodCalls, Result: result})
+	for second := 2; second <= 4; second++ {
+		stored := record.Records{{Writes: []record.Write{{Key: record.SlotKey(notepads[0], word(0)), Value: big.NewInt(int64(start + second)).Bytes()}}}}
+		result, err := json.Marshal(record.LegResult{Records: codec.Encode(&stored)})
+		require.NoError(t, err)
+		l.slot(time.Second, client.ChainOutcome{Method: record.MethodCalls, Result: result})
+	}
 	s.follow(l)
-	// As Solidity does, it checks its subtraction.
-	age := program.New().Push(0).Op(vm.SLOAD, vm.DUP1, vm.TIMESTAMP, vm.LT, vm.POP, vm.TIMESTAMP, vm.SUB).Push(0).Op(vm.MSTORE).Return(0, 32)
-	code := object{notepads[0].Hex(): object{"code": hexutil.Bytes(age.Bytes())}}
-	require.Zero(t, answerTo[common.Hash](s, "eth_call", object{"to": notepads[0]}, quantity(3), code))
+	for _, check := range []vm.OpCode{vm.LT, vm.GT} { // of its subtraction, and whether any time has passed
+		age := program.New().Push(0).Op(vm.SLOAD, vm.DUP1, vm.TIMESTAMP, check, vm.POP, vm.TIMESTAMP, vm.SUB, vm.NUMBER, vm.ADD)
+		code := object{notepads[0].Hex(): object{"code": hexutil.Bytes(age.Push(0).Op(vm.MSTORE).Return(0, 32).Bytes())}}
+		require.EqualValues(t, 4, answerTo[common.Hash](s, "eth_call", object{"to": notepads[0]}, quantity(4), code).Big().Uint64())
+	}
+}
+
+// listing counts the orders that have lapsed, in one loop. It compares each end with the time, or their distances from an origin.
+func listing(origin uint64, ends ...uint64) *program.Program {
+	p := program.New().Push(0)
+	for _, end := range ends {
+		p.Push(end - origin)
+	}
+	p, loop := p.Push(0).Jumpdest()
+	p.Op(vm.SWAP1).Push(origin).Op(vm.TIMESTAMP, vm.SUB, vm.LT, vm.ISZERO, vm.ADD)
+	return p.Op(vm.DUP2).Push(loop).Op(vm.JUMPI)
+}
+
+func TestNoListShowsALapseBehindAnOrderThatEndedASecondEarlier(t *testing.T) {
+	start, blockOf := overdueViews(t, common.Address{0xa1})
+	require.EqualValues(t, 2, blockOf(listing(0, start+2, start+3)))
+}
+
+func TestNoListOfAgesShowsALapseBehindAnOrderThatEndedASecondEarlier(t *testing.T) {
+	start, blockOf := overdueViews(t, common.Address{0xa1})
+	var broken error
+	if blockOf(listing(start, start+2, start+3)) != 2 {
+		broken = errors.New("a view shows an errand as lapsed that may still commit")
+	}
+	knownbug.Shows(t, broken)
 }

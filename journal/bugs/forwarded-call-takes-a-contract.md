@@ -7,7 +7,7 @@
 **Cause.** Both functions took a plain `CALL` for the contract's will. On Ethereum a call gives its target no such power, so unchanged contracts do not guard against it, and the upgrade to version 6 gave it to their callers.
 
 **Fix.** From version 7 a contract must show that it means it. Either the calling code has the function's selector, which a mere forwarder lacks, or it makes a `DELEGATECALL`, which on Ethereum too hands over everything.
-A message's own sender and a constructor need neither. go-ethereum tells only a tracer which code calls a precompile. So a run that reaches such a call without an easy answer is made again with one.
+A message that goes straight to the system contract needs neither, nor does a constructor. At first any call of a wallet's own transaction was spared too, until a test had a plugin take such a wallet. go-ethereum tells only a tracer which code calls a precompile. So a run that reaches such a call without an easy answer is made again with one.
 
 | option | why it lost |
 |---|---|
@@ -19,7 +19,7 @@ A message's own sender and a constructor need neither. go-ethereum tells only a 
 
 These were settled by argument.
 
-**Cost.** Version 7 (`UnwittingContracts`). A Safe that has placed no errand yet must use operation 1. A smart account that cannot make a `DELEGATECALL` cannot begin to place errands.
+**Cost.** Version 7 (`UnwittingContracts`). A Safe that has placed no errand yet must use operation 1. A contract that cannot make a `DELEGATECALL`, such as a timelock, cannot begin to place errands. What was paid to its party is then out of reach, unless it places one before the switch.
 The transactions of a Safe or a proxy that use these functions run twice, and the first run counts against the precompiles' share of gas. Other runs set one more flag.
 
 **What is left.** A contract that has placed an errand under version 6 keeps the plain call, or its funds could be out of reach. One that names the function and also forwards calls must forbid the system contract itself.

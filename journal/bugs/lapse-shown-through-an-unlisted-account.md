@@ -12,7 +12,7 @@
 |---|---|
 | the party, which no stranger can name | its answer differs, as before |
 | a listed account | also a comparison has flipped, or the answer has the time itself |
-| any other | also a comparison has flipped that had not in the second before, on the state before the end |
+| any other | also a comparison has flipped, on the state of two seconds before the end. It must be of the time itself, or not have flipped in the second before |
 
 | option | why it lost |
 |---|---|
@@ -24,10 +24,11 @@
 These were settled by argument.
 
 **Wrong guess.** That the third rule could use the block's own state. Any contract that had stored the time since the end then failed its check of a subtraction, which looked like a flip.
+The state just before the end was still too new: a test on real processes found that a busy pool's `block.timestamp > last` flips there. It also hid a lapse in a list, behind an order that had ended a second earlier.
 
 **Cost.** Only while an errand is overdue, and only for answers that depend on the time: up to three traced runs for each end. A view whose own deadline passes meanwhile now goes back even if it is not listed.
 
 **What is left.** The server cannot tell another deadline from the errand's, so a stranger can still make such a view stale for some seconds. `TestAStrangersErrandLeavesAViewThatComparesTheTime` is expected to fail.
-A lapse in an unlisted account is missed if the same instruction had flipped for something else in the second before.
+A lapse in an unlisted account is missed if it is found by an age, and the same instruction had flipped for something else in the second before. `TestNoListOfAgesShowsALapse…` is expected to fail.
 
-**Tests.** `TestNoViewShowsALapseThroughAnAccountThatTheErrandDoesNotList`, `TestAStrangersErrandLeavesAViewThatOnlyComputesWithTheTime` and `TestAContractThatStoresTheTimeIsNotInDoubtForAnUnrelatedErrand`.
+**Tests.** `TestNoListShowsALapseBehindAnOrderThatEndedASecondEarlier`, `TestNoViewShowsALapseThroughAnAccountThatTheErrandDoesNotList`, `TestAStrangersErrandLeavesAViewThatOnlyComputesWithTheTime` and `TestAContractThatStoresTheTimeIsNotInDoubtForAnUnrelatedErrand`.
