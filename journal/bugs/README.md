@@ -19,6 +19,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying executor could hold up an upgrade without being named](a-lying-executor-holds-up-an-upgrade-unnamed.md)
 - [During a migration, a sound bundle was called `malformed`](a-migration-makes-a-bundle-malformed.md)
 - [Crowded machines that kept up had their beat tripled](a-negative-wish-tripled-the-beat.md)
+- [The manual's restore from an archive failed for an added seat](a-new-folder-knows-no-added-seat.md)
 - [A chain forgot a number while an earlier call could still be ordered](a-number-is-forgotten-too-soon.md)
 - [A quota on a parent control group passed for spare time](a-parents-quota-passed-for-spare-time.md)
 - [A pass's rate counted for each gateway and each restart](a-pass-counts-for-each-gateway.md)

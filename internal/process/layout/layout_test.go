@@ -256,3 +256,16 @@ func FuzzParseMember(f *testing.F) {
 		}
 	})
 }
+
+// A new folder has only the genesis, and so knows no seat that was added later.
+func TestAFolderThatLacksASeatSaysHowToLearnOfIt(t *testing.T) {
+	nodes, _, err := create(t, topology)
+	require.NoError(t, err)
+	genesis, err := os.ReadFile(filepath.Join(nodes, "..", layout.GenesisFile))
+	require.NoError(t, err)
+	dir := filepath.Join(nodes, "next")
+	_, err = layout.CreateNode(dir, layout.NewNode{Address: "c:7400", Genesis: genesis})
+	require.NoError(t, err)
+	_, err = layout.ReadAs(dir, "storage:4")
+	require.ErrorContains(t, err, `copy the file "registry"`)
+}

@@ -97,7 +97,8 @@ func ReadAs(dir, seat string) (*Folder, error) {
 			return f, nil
 		}
 	}
-	return nil, fmt.Errorf("the network of %s has no seat %q", dir, seat)
+	return nil, fmt.Errorf("the network of %s has no seat %q: if that was added after the genesis, copy the file %q there from another node's folder",
+		dir, seat, wire.RegistryFile)
 }
 
 // DataSeat names the seat whose data a folder has.
