@@ -130,9 +130,11 @@ pays_until_packed() { packed "$1" || { pay 100 2 filler; false; }; }
 # segments. expire_pieces then deletes the pieces, so that a restore needs those segments.
 archive_all() {
 	[ -z "${PRODUCTION:-}" ] || { pack_all; return; }
-	local n open=(); for n in "$@"; do open+=("$(data "$n")"/slots/*.log); done
+	local n open=() later=$(($(slot) + 256)) # a slot goes to a segment only once its page is full
+	for n in "$@"; do within 240 pays_past "$n" $later || die "$n does not go on"; open+=("$(data "$n")"/slots/*.log); done
 	within 240 all_gone "${open[@]}" || die "the slots were not archived"
 }
+pays_past() { [ "$(slot "$1")" -gt "$2" ] || { pay 100 1 filler; false; }; }
 expire_pieces() { [ -n "${PRODUCTION:-}" ] || find archive* -name slots-pieces -prune -exec rm -r {} +; }
 # release_shards: goes on paying until storage has deleted every segment of shards that it has now.
 release_shards() { within 240 all_gone net/nodes/storage-*/data/shards/*.log || die "the shards were not released"; }
