@@ -316,13 +316,14 @@ func TestAReadOfTheNewestBlockShowsWhatAnotherServersReceiptHasTold(t *testing.T
 	onFarm(t, 2, func(t *testing.T, f *farm) {
 		for nonce, read := range [][]any{
 			{"eth_blockNumber"}, {"eth_getBalance", testSender, "latest"}, {"eth_getBalance", testSender, object{"blockNumber": "finalized"}},
-			{"eth_getBlockByNumber", "pending", false}, {"eth_getBlockReceipts", "safe"}, {"eth_call", object{"data": "0x435f5260205ff3"}},
+			{"eth_getBlockByNumber", "pending", false}, {"eth_getBlockReceipts", "safe"},
+			{"eth_feeHistory", quantity(1), "latest", []int{}}, {"eth_call", object{"data": "0x435f5260205ff3"}},
 		} {
 			require.NoError(t, f.call(0, nil, "eth_sendRawTransactionSync", payment(testKey, uint64(nonce), 1)))
 			other := f.text(1, read[0].(string), read[1:]...)
 			require.Equal(t, f.text(0, read[0].(string), read[1:]...), other, read)
 		}
-		require.NoError(t, f.call(0, nil, "eth_sendRawTransactionSync", payment(testKey, 6, 1)))
+		require.NoError(t, f.call(0, nil, "eth_sendRawTransactionSync", payment(testKey, 7, 1)))
 		began := time.Now()
 		f.text(1, "eth_getBalance", testSender, quantity(1))
 		f.text(1, "eth_getLogs", object{"fromBlock": "earliest", "toBlock": quantity(1)})

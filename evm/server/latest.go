@@ -14,7 +14,7 @@ import (
 var blockParams = map[string]int{
 	"eth_blockNumber": 0, "eth_getBlockByNumber": 0, "eth_getHeaderByNumber": 0, "eth_getBlockReceipts": 0,
 	"eth_getBlockTransactionCountByNumber": 0, "eth_getTransactionByBlockNumberAndIndex": 0,
-	"eth_getBalance": 1, "eth_getCode": 1, "eth_getStorageAt": 2, "eth_getStorageValues": 1,
+	"eth_feeHistory": 1, "eth_getBalance": 1, "eth_getCode": 1, "eth_getStorageAt": 2, "eth_getStorageValues": 1,
 	"eth_call": 1, "eth_createAccessList": 1, "eth_simulateV1": 1, "debug_traceCall": 1,
 }
 

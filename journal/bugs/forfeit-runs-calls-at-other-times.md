@@ -22,11 +22,14 @@
 
 These were settled by argument. The earlier fix had rejected the third fact, since a loop's doubt grows with its age. Now only its age since the chain strayed counts.
 
+**Wrong guess.** That all before the first differing report is the first run. A test on real processes had a leg that now fails, whose report landed only after its errand's end, so the errand lapsed meanwhile.
+The chain now strays too if an errand ends beside an open leg that does not hold it. It does so needlessly if that no was real.
+
 **Cost.** Version 7 (`BlindForfeits`). After the first loss, a `Lapsed` runs late or never, so the home's leg of a retry that had committed is forfeited too. Before it, nothing is forfeited any more. A section that a lying gateway has garbled looks like a loss.
 Chains that do not forfeit read one key less for each scheduled call.
 
 **What is left.** The errand's bundle is lost, the chain had strayed before, and the delay that a leg asks for grows with its time, as a back-off's does. Take two programs that ask for the same time in the forfeit, of which one had asked for an earlier time at first.
 The chain sees the same for both, so it could be safe only by doubting all that such a leg ever leads to, which would end every loop for good. `TestALostErrandWhoseDelayGrewWithItsLegsTimeDoesNotLapse` is expected to fail.
 
-**Tests.** `TestAnErrandWhoseCallHadWaitedForAHoldDoesNotLapseInAForfeit`, `TestALostErrandThatAForfeitPlacesByTwoScheduledCallsDoesNotLapse`, `TestAnErrandThatNoBundleHasCarriedLapsesAtTheEndOfAForfeit`,
+**Tests.** `TestAnErrandWhoseLegNowFailsDoesNotLapseBeforeTheForfeitStrays`, `TestAnErrandWhoseCallHadWaitedForAHoldDoesNotLapseInAForfeit`, `TestALostErrandThatAForfeitPlacesByTwoScheduledCallsDoesNotLapse`, `TestAnErrandThatNoBundleHasCarriedLapsesAtTheEndOfAForfeit`,
 `TestALoopThatAForfeitHasMadeLateComesOutOfDoubt` and `TestAForfeitMayStrayAtAnyMoment`, which passed at 1,500 seeds.

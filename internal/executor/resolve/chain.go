@@ -160,7 +160,10 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	if c.failure != nil {
 		return nil, c.failure
 	}
-	c.strayAtLoss(in.Batches)
+	heeded := c.toldTime || timer == in.Slot // any other slot may be left out
+	if c.strayAtLoss(in.Batches); heeded {
+		c.strayAtLapse()
+	}
 	c.fireTimers()
 	c.wakeUntimed()
 	if err := c.migrate(); err != nil {
@@ -169,7 +172,6 @@ func (c *Chain) Run(final Store, in Input) (_ *Output, err error) {
 	c.beginGuessing(final, in.Batches)
 	defer c.endGuessing() // if a read fails
 	c.tryReady(final, lastPhaseHolding)
-	heeded := c.toldTime || timer == in.Slot // any other slot may be left out
 	if heeded {
 		c.startScheduled()
 	}

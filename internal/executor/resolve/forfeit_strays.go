@@ -1,9 +1,11 @@
 package resolve
 
 import (
+	"encoding/json"
 	"slices"
 
 	"harborline.example/harborline/app"
+	"harborline.example/harborline/internal/protocol/errand"
 	"harborline.example/harborline/internal/protocol/quirk"
 	"harborline.example/harborline/internal/protocol/wire"
 )
@@ -70,6 +72,24 @@ func (c *Chain) strayAtLoss(batches []Batch) {
 	if c.mayStray() && c.slot <= c.cfg.Forfeit && slices.ContainsFunc(batches, Batch.mayBeLost) {
 		c.stray()
 	}
+}
+
+// strayAtLapse comes before a slot's calls too. A lapse cannot be undone, so it must not rest on a verdict that the log has yet to confirm.
+// Nor can it wait for that, since it did not at first.
+func (c *Chain) strayAtLapse() {
+	if c.mayStray() && c.legs.contains(c.mayHaveHeldEndedErrand) {
+		c.stray()
+	}
+}
+
+// mayHaveHeldEndedErrand reports whether a leg does not hold its errand, which is open and past its end, but may have done so at first.
+func (c *Chain) mayHaveHeldEndedErrand(it *item) bool {
+	holds := (it.stage == voted || it.stage == stacked) && it.effect.reason.Cause == wire.Committed
+	if holds || c.awaitsTurn(it) || it.place.Slot > c.cfg.Forfeit || it.refused() || !c.mayBeHomeLeg(it) {
+		return false
+	}
+	var terms errand.Terms
+	return json.Unmarshal(it.args, &terms) == nil && terms.Until <= c.time && app.ErrandIsOpen(c.finalValue, errand.IDOf(it.args))
 }
 
 func (b Batch) mayBeLost() bool { return len(b.Entries) == 0 }

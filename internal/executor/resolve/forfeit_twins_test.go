@@ -121,7 +121,7 @@ func TestAnErrandThatAForfeitPlacesAfterItsBundleEndsAsForfeited(t *testing.T) {
 // A leg runs later once the chain has strayed, so its errand gets another id than the one that was carried.
 func TestAnErrandThatAForfeitHasPlacedAnewDoesNotLapse(t *testing.T) {
 	t.Parallel()
-	for pause := range wageLife {
+	for pause := range wageLife - 2 {
 		h := newTwinsHome(t)
 		h.loseACall()
 		h.yes(h.order(true, 1, "pay", "a"))
@@ -129,12 +129,10 @@ func TestAnErrandThatAForfeitHasPlacedAnewDoesNotLapse(t *testing.T) {
 		yes := h.carry(h.newest())
 		h.idle(5) // so that the new end may come between the bundle and its commit
 		h.yes(yes)
-		paid := h.count("paid a")
+		h.requireEnds(t, 1, 0, errand.EventPlaced, errand.EventDone)
 		h.redo(true)
 		h.idle(settled)
-		if paid == 1 {
-			h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
-		}
+		h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
 	}
 }
 
@@ -181,6 +179,40 @@ func TestAnErrandWhoseCallHadWaitedForAHoldDoesNotLapseInAForfeit(t *testing.T) 
 	t.Parallel()
 	endEarly(t, false).requireEnds(t, 1, 0, errand.EventPlaced, errand.EventDone)
 	endEarly(t, true).requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
+}
+
+// The errand's end comes before the report that shows the replay's no to be wrong.
+func TestAnErrandWhoseLegNowFailsDoesNotLapseBeforeTheForfeitStrays(t *testing.T) {
+	t.Parallel()
+	a, mended := wages(), false
+	app.Call(a, "fickle", "", func(*app.Context, app.None) (app.None, error) {
+		if mended {
+			return app.None{}, app.ErrFailed
+		}
+		return app.None{}, nil
+	})
+	app.Call(a, "payFickle", "", func(ctx *app.Context, memo string) (app.None, error) {
+		return app.None{}, ctx.PlaceErrand(app.Errand{
+			Party: "boss", Within: wageLife * slotMicros * time.Microsecond, Lapsed: app.Later("lapsed", memo),
+			Legs: []app.ErrandLeg{app.On(1, "fickle", nil), app.On(2, "paid", memo)},
+		})
+	})
+	h := &home{lone: newLone(t, a, resolve.Map{})}
+	h.digests, h.onStep = sha256.New(), func(in resolve.Input, _ *resolve.Output) { h.slices = append(h.slices, in) }
+	h.order(false, 1, "payFickle", "a")
+	h.idle(wageLife - 2)
+	yes, late := h.carry(h.newest()), []wire.Report(nil)
+	for range 3 {
+		late, h.own = append(late, h.own...), nil
+		h.order(false, 3, "paid", "other") // which tells the time
+	}
+	h.own = append(late, h.own...)
+	h.yes(yes)
+	h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventDone)
+	mended = true
+	h.redo(true)
+	h.idle(settled)
+	h.requireEnds(t, 0, 0, errand.EventPlaced, errand.EventForfeited)
 }
 
 func TestAnErrandThatNoBundleHasCarriedLapsesAtTheEndOfAForfeit(t *testing.T) {
