@@ -52,3 +52,15 @@ The 5 slots a second that followed were no effect of the cut. The record has 6 a
 | `prune-takes-unpacked-shards` | Pages named every segment that the test looked at | A test that prunes before the first page |
 
 Five more were first caught between the 149th and the 446th of their 500 seeds, and now get 5,000. All 119 were then caught, and the six with a workload also on real processes.
+
+## A later sweep, under version 7
+
+About 9,000 new seeds from every range but the large committees, with hashes for signatures, over four builds. None showed a loss of saved data or a wrong answer.
+
+| seed, and a build that shows it | what broke | cause | now |
+|---|---|---|---|
+| 1,097,100,015 at 1afa9c88; 1,097,300,028 | slots came 150 ms apart, and the calm ran out | [A negative wish](bugs/a-negative-wish-tripled-the-beat.md) | Fixed |
+| 2,067,100,047 at 1afa9c88 | `same_as_twin` | The check was wrong. An executor repeated its last report in the event that told it of a give-up. The log refuses such a report | It passes over reports of slots that are to run again |
+| 2,007,100,138 at 1afa9c88 | `true_answers`: a client refused a read | The read was, by its time, of exactly a slot that had been run again. The libraries refuse to ask for that | The simulated client must refuse it |
+| 2,067,400,139 at 15ff77f0 | 74 batches were not read back in 20 s | As for 2,099,450,022 above. All came in 40 s | **Open** there |
+| 1,067,400,196 at 15ff77f0 | no storage node got ready after a recovery from old disks | The plan kept three notarized blocks. By the log, the lost log had dropped them, and had packed two of their batches under another slot, where no node looks. That was not proven | **Open** |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -212,4 +213,31 @@ func TestASequencerThatLostItsDiskAlsoKeepsOutOfTheFirstViewsAfterAHandover(t *t
 	c.start(c.sequencers[3])
 	c.awaitProgress(10 * time.Second)
 	c.awaitReady()
+}
+
+// If two of the four others lie, they could still finalize the view with that one and the two lost votes.
+func TestTwoEmptiedSequencersGoOnBesideOneThatAnswersAndCannotVote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7)
+	var log strings.Builder
+	c.Log, c.gateway.sending = &log, true
+	hung := c.sequencers[6]
+	hung.WorkTime = time.Hour
+	c.Run(300 * ms)
+	for _, n := range c.sequencers[:2] {
+		c.wipe(n)
+	}
+	c.start(c.sequencers...)
+	c.Run(time.Second)
+	head := c.gateway.follower.Head()
+	c.Run(5 * time.Second)
+	var broken error
+	if c.gateway.follower.Head() == head {
+		broken = errors.New("the log stands, though all have answered")
+		require.Equal(t, 2, strings.Count(log.String(), "waits for a vote of sequencer:6:"), log.String())
+	}
+	hung.WorkTime = 0
+	c.restart(hung)
+	c.awaitProgress(5 * time.Second)
+	knownbug.Shows(t, broken)
 }

@@ -26,6 +26,8 @@ Both steps hold while liars and empty disks together are fewer than a quorum. No
 - If one of them has a hand-over, the first views of the next epoch count as forgotten too.
 
 **Cost.** With three or more empty disks the log goes on after 21 more views, and all sequencers must stay up for those. A lost disk no longer makes up for a peer that answers and then does not vote. Programs of 0.6.0 wait a timeout in each of those views.
+A test on real processes measured both: one hung disk beside two empty ones stopped the log until it thawed, and three empty disks beside four of 0.6.0 took 2 to 27 s. The waiting nodes said nothing then, and now name the seat.
+They cannot do without it: with the two lost votes and two liars, its vote would finalize the view.
 
 **What no rule can mend.** A disk that is old, and lacks only votes that no peer has seen, is byte for byte that of a blackout a moment earlier. After that the log must go on with two sequencers dead for good,
 so the node cannot wait for all peers. If every restart kept out of 21 views, nobody would be left to vouch that they can be nullified. Such a disk still counts as a liar.

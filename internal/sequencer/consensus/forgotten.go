@@ -1,6 +1,11 @@
 package consensus
 
-import "harborline.example/harborline/internal/protocol/wire"
+import (
+	"strings"
+	"time"
+
+	"harborline.example/harborline/internal/protocol/wire"
+)
 
 // A node that has lost its disk may have cast votes that no peer has seen, and that a liar holds or the network still carries. If it cannot
 // wait for its nonce, it therefore signs freely only past the last view in which an earlier life can have voted.
@@ -39,22 +44,27 @@ func (e *Engine) passesForgotten() bool {
 }
 
 // nullifyForgotten follows the others through the forgotten views.
-func (e *Engine) nullifyForgotten(r *round) {
-	if b := (wire.Ballot{Kind: wire.Nullify, View: e.view}); !r.concluded() && e.signs(b) {
+func (e *Engine) nullifyForgotten(r *round, now time.Time) {
+	if r.concluded() {
+		return
+	}
+	if b := (wire.Ballot{Kind: wire.Nullify, View: e.view}); e.signs(b) {
 		e.metrics.nullified.WithLabelValues("forgotten").Inc()
 		e.cast(b)
+	} else if names := e.mayFinalize(e.view); len(names) > 0 && e.reached(now, e.pace.entered.Add(maxTimeout)) {
+		e.explainWait(now, "this node has lost its disk, so the log waits for a vote of "+strings.Join(names, ", ")+": mend those"+orRecover)
 	}
 }
 
-// cannotBeFinalized reports whether every peer has voted to nullify a view, or has forgotten it.
-func (e *Engine) cannotBeFinalized(view wire.View) bool {
+// mayFinalize names the peers that have neither voted to nullify a view, nor forgotten it.
+func (e *Engine) mayFinalize(view wire.View) (names []string) {
 	nullify := &e.round(view).polls[wire.Nullify]
-	for member := range uint8(e.committee.Size()) {
-		if member != e.cfg.Self.Index && e.pace.leaders.members[member].forgot < view && !nullify.has(member) {
-			return false
+	for _, id := range e.committee.Nodes {
+		if id != e.cfg.Self && e.pace.leaders.members[id.Index].forgot < view && !nullify.has(id.Index) {
+			names = append(names, e.cfg.Network.Name(id))
 		}
 	}
-	return true
+	return names
 }
 
 // forgottenByTooMany reports whether those who may vote for a block in the current view are short of a quorum.

@@ -57,7 +57,7 @@ func (e *Engine) runView(now time.Time) {
 	r := e.attend(e.view, parent, now)
 	e.vote(now)
 	if e.view <= e.join.forgot {
-		e.nullifyForgotten(r)
+		e.nullifyForgotten(r, now)
 	} else if e.join.signing && e.votesIn(e.view) && !r.concluded() && !e.farBehind() {
 		e.watch(r, now)
 	}

@@ -144,7 +144,7 @@ func (e *Engine) signsIn(view wire.View) bool {
 // signs is signsIn for one ballot, which may be the one kind that a forgotten view allows.
 func (e *Engine) signs(b wire.Ballot) bool {
 	if b.View <= e.join.forgot {
-		return b.Kind == wire.Nullify && e.isOpen(b.View) && e.cannotBeFinalized(b.View)
+		return b.Kind == wire.Nullify && e.isOpen(b.View) && len(e.mayFinalize(b.View)) == 0
 	}
 	return e.signsIn(b.View)
 }
