@@ -218,7 +218,7 @@ func (c *Client) Overview(ctx context.Context, slot Slot) (*Overview, error) {
 type SignerList = wire.SignerList
 
 // SignerLists returns those of some blocks from a slot on, verified, and the last slot of those blocks. That is zero if the gateway has not
-// reached the first, or is of release 0.6.0.
+// reached the first, or the log is not yet on version 7 of the rules.
 func (c *Client) SignerLists(ctx context.Context, from Slot) (lists []SignerList, through Slot, err error) {
 	req := &pb.FetchRequest{Place: &pb.Place{Slot: uint64(from)}, SlotOnly: true, Blocks: true}
 	type page struct {

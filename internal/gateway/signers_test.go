@@ -80,3 +80,22 @@ func TestAGatewayGivesOnlyTrueBlocks(t *testing.T) {
 	require.Equal(t, slot, found.Lists[0].Slot)
 	require.Len(t, found.Lists[0].Signers, w.Network.Storage().Quorum)
 }
+
+// Sequencers of 0.6.0 drop a gateway's question for blocks, and only the switch shows that none of them is left.
+func TestBeforeVersion7AGatewaySaysAtOnceThatItHasNoBlocks(t *testing.T) {
+	w := startShaped(t, sim.SmallShape, func(n *sim.Node) {
+		if n.ID.Role == wire.RoleSequencer {
+			n.Knows = 6
+		}
+	}, func(g *wire.Genesis) { g.Version = 6 })
+	w.Filter = func(from, _ *sim.Node, m wire.Message) wire.Message {
+		if _, asks := m.(*wire.AskHistory); asks && from.ID.Role == wire.RoleGateway {
+			return nil
+		}
+		return m
+	}
+	w.commits(time.Second, w.send(add(1)))
+	found, no := ask(w, 0, func(g *gateway.Gateway, done func(*gateway.Blocks, *refusal.Error)) { g.Blocks("", 1, done) })
+	require.Nil(t, no)
+	require.Nil(t, found)
+}

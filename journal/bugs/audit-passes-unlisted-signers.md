@@ -16,3 +16,6 @@ The guard counts every node as a signer until it has read one list.
 **Cost.** An audit also reads the blocks. A gateway reads up to 32 answers of 256 KiB at once for its callers.
 
 **Tests.** `TestAnAuditChecksTheSignersOfEveryBatch`, `TestTheGuardGoesByTheSignersThatLaterBlocksList` and `TestAGatewayGivesOnlyTrueBlocks`.
+
+**What the fix broke.** A test of the upgrade found that `audit` stood for 30 s in each window of slots beside sequencers of 0.6.0, which drop a gateway's question for blocks.
+Until the switch to version 7, a gateway now says at once that it has none, and the audit counts those batches as before. `TestBeforeVersion7AGatewaySaysAtOnceThatItHasNoBlocks` shows it.

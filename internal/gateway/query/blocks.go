@@ -40,14 +40,14 @@ func newBlocks(b *base) *blocks {
 	return s
 }
 
-// Blocks returns the first ones from a slot on, or nil if the gateway has not reached it.
+// Blocks returns the first ones from a slot on, or nil if the gateway has not reached it or cannot get any yet.
 func (s *Service) Blocks(caller string, from wire.Slot, done func(*Blocks, *refusal.Error)) ask.Cancel {
 	switch no := s.check(); {
 	case no != nil:
 		return refuse(s.base, done, no)
 	case from == 0:
 		return refuse(s.base, done, refusal.New(refusal.NotFound, "slots are numbered from 1"))
-	case from > s.newest():
+	case from > s.newest() || !s.net.Rules().Since7(): // sequencers of 0.6.0 give a gateway none
 		done(nil, nil)
 		return ask.NothingToCancel
 	case !s.blocks.outside.Take(0, caller):

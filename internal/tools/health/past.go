@@ -36,7 +36,7 @@ func (v *Report) checkPast(nodes *standings) {
 		if borne >= promised || len(names) == 0 || !n.EverUsed(group) {
 			continue
 		}
-		when := "They take it by themselves, once it is packed."
+		when := "They take it by themselves once it is packed, but batches beside a loss get no pack."
 		if !n.Rules().Since7() {
 			when = "They take it once the log is on version 7 of the rules."
 		}
