@@ -299,7 +299,7 @@ Its whole history fits in the nodes' memory, so many single reads find their fra
 |---|---|
 | Outcomes are archived by each of a chain's executors, which is 0.8 of what small submissions cost | Files of fixed ranges that are named by their content. They save only where a chain's executors share one archive, which the benchmark's and the manual's layouts do not |
 | Sequencers archive the blocks that packs have too: 0.05, or 0.28 | Serving old blocks from packs. A sequencer's page also starts with the ledger's state, which no pack has, and the walk back and a builder after a recovery need blocks. Only then can the archiving half of `disklog` go |
-| If every member makes a new index while `lost_slots` covers a slot that ordered a pack, and no pack has that slot, none gets ready | Finding the older packs on the shelves, without their certificates |
+| If every member makes a new index while `lost_slots` covers a slot that ordered a pack, no pack has that slot, and [none has noted that pack](bugs/new-indexes-beside-lost-slots.md), none gets ready | Finding the older packs on the shelves, without their certificates |
 | `recover` does not look in packs for the batches of blocks that are not final | Asking the nodes for those sections |
 | The search for lost batches tries no pack that has fewer stripes than it needs, though a small section may lie wholly in one that is left | Trying those too, without letting one liar's made-up pack stall the search |
 | `prune` keeps all files from before a recovery that gave up slots | Reading their records |

@@ -404,6 +404,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A new index deleted the shards of lost slots](new-index-deletes-shards-of-lost-slots.md)
 - [A new index forgot batches, and the node was ready](new-index-forgets-batches.md)
 - [A new index undid the repair of archived rot](new-index-undoes-a-repair.md)
+- [After lost slots, no storage node got ready once all had new indexes](new-indexes-beside-lost-slots.md)
 - [After a change of its key, a storage node fetched and archived its past again](new-key-refetches-the-archive.md)
 - [A sequencer with a new key waits in the era that seats it](new-key-waits-in-its-own-era.md)
 - [New results stopped a chain that had asked for the time](new-results-stop-at-an-alarm.md)
@@ -622,6 +623,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One slow clock could bring the log to a near stop](slow-clock-stops-the-log.md)
 - [New callers at a hot key abort where its executors are slow (open)](slow-executors-overfill-a-hot-key.md)
 - [Slow gateways refused work while another had room](slow-gateways-refuse-beside-one-with-room.md)
+- [With five storage nodes out, reads of old batches waited for the dead](slow-members-ranked-with-dead-ones.md)
 - [The Go client never connected while a name server was down](slow-name-server-is-a-silent-gateway.md)
 - [A long wait and a slow report ended as `timeout`](slow-report-after-a-wait.md)
 - [Slow reports are taken for a hot key, and bundles on free keys go one at a time (open)](slow-reports-look-like-a-hot-key.md)

@@ -32,7 +32,9 @@ Beside ten busy loops on one core, the test now passes with its first limit of a
 | After a start, sign for no older batch | Each outage of storage would stall a lane until its batch expires |
 
 **Cost.** Three fields in `Holdings`, and the file `batches-closed`. A lying peer can keep a restarted node from signing for batches from before its start, which are then batched again when they expire.
-With a gateway or a peer down, the wait is still 562 slots.
+With a gateway or a peer down, the wait is still 562 slots. A known issue said that those take two minutes on an idle network with a zone out. They do not, since the node has the sequencers rush:
+with 6 of 9 sequencers and 8 of 12 storage nodes left, real processes were ready after 7 and 8 s. On a slow log the wait stands, and has a test that is expected to fail.
+Closing without a silent gateway's word would end it, but would stall that gateway's lanes for a batch's life if it was only frozen.
 
 **Tests.** `internal/storage/closing_test.go`.
 
