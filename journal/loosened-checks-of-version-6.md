@@ -13,6 +13,7 @@ A second review read each change to a test since 0.5.0. [The first](loosened-che
 | `TestReadsOfABusyChainNeedNoSignatureOfTheirOwn` | A race. See below | Still 1 in 8, and each exception must be that race |
 | `TestABundleWithADecidingLegTakesOneVote` | Nothing | Only one heartbeat of each chain may be relayed |
 | two tests of holes in archived shards | They had been deleted | Back, on a log from before packs |
+| the guard of `prune` | It had no test | That was back already, and fails without the guard |
 | the race detector | No test had a block large enough for threads | One has 300 reports |
 | the forks in `resolve`'s tests | A fork's last slot was compared only if the test went on | Every slot is |
 | a paced catch-up; the index's bound; dropped blocks; the backup's wait for segments | Nothing | 5 s, 3 for each segment, any moment, and 2 minutes |
@@ -21,6 +22,9 @@ A second review read each change to a test since 0.5.0. [The first](loosened-che
 The waits of 10 minutes for a first pack on real processes stay. A thousand slots take that long on a starved machine, and the simulated tests bound packs in time.
 
 Runs at other seeds found two more bugs: [a waiting chain blamed its source](bugs/a-waiting-chain-blames-its-source.md), and [a gateway forgot the last pause](bugs/a-pause-wears-off-the-memory-of-the-last.md).
+At seed 2 one other test of the gateway fails, and it is untraced: in `TestALargeCommitteeWithOneDownHasNoMACsAndNoCertificateForAll`, one certificate of 37 goes to most sequencers, at 2 of 8 seeds.
+
+The first form of the restores from closed segments failed once in four runs. It waited for the segments that were on the disk, but a slot gets there only once its page is full.
 
 ## The hiccup
 
