@@ -19,7 +19,7 @@ A call that has entered a batch and then expires in an outage stays charged: its
 
 **Cost.** A count grows by 16 bytes, and a gateway remembers up to about a million ids of copies. A sponsored submission takes one more allocation. That was not timed.
 
-**Left.** The first copy at each gateway is still stored and counted by `usage`, and holds its room until the chain answers. It stays charged if the chain gives no outcome, or if its bundle ends by the log's word.
-`TestACopyThatAGatewayDoesNotKnowIsNotStoredAndTakesNoRoomMeanwhile` is the expected failure.
+**Left.** The first copy at each gateway is still stored and counted by `usage`, and [calls beside it wait](a-copy-in-flight-gets-a-call-refused.md) until the chain answers. It stays charged if the chain gives no outcome, or if its bundle ends by the log's word.
+`TestACopyThatAGatewayDoesNotKnowIsNotStored` is the expected failure.
 
 **Tests.** `TestCopiesThatAGatewayDoesNotKnowLeaveAPassItsRoom`, `TestACallThatIsSentBackCostsItsPassNothing`, and `internal/protocol/pass/refund_test.go` for the bounds.
