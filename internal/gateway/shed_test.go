@@ -64,11 +64,13 @@ func (c *slowChain) offer(count int, sender *sig.Key) (attempts []*attempt) {
 	return attempts
 }
 
-func (c *slowChain) runTick() {
+func (c *slowChain) runTick() { c.runTickAt(capacity) }
+
+func (c *slowChain) runTickAt(calls time.Duration) {
 	c.Run(tick)
 	c.unsaved = slices.DeleteFunc(c.unsaved, func(a *attempt) bool {
 		if slices.Contains(a.stages(), gateway.Saved) {
-			c.free = max(c.free, c.Elapsed()) + tick/capacity
+			c.free = max(c.free, c.Elapsed()) + tick/calls
 		}
 		return len(a.updates) > 0
 	})

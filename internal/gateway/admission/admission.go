@@ -9,7 +9,7 @@
 // Otherwise it waits in its chains' queues, where callers take turns, and it is refused if that wait would be too long
 // (queue.go). A window starts small, and follows what its stage gets done (window.go). The gateway's also narrows while its
 // lines are full (lines.go). A chain that stands still gets only the little that would hold up other chains' work, and one that
-// the log has flagged, or that is suspended, gets nothing (chain.go).
+// is suspended gets nothing. One that the log has flagged gets only transactions, and only while it works (chain.go).
 package admission
 
 import (
@@ -205,12 +205,12 @@ func (c *Control) Stalled(now time.Time) *refusal.Error {
 	return nil
 }
 
-// Stop returns the refusal of a chain that gets nothing, or nil.
-func (c *Control) Stop(id wire.ChainID) *refusal.Error {
+// Stop returns the refusal of a chain that gets no bundles, or no transactions, or else nil.
+func (c *Control) Stop(id wire.ChainID, bundle bool) *refusal.Error {
 	switch chain := c.chains[id]; {
 	case chain.suspended:
 		return chain.errSuspended
-	case chain.stuck && !chain.hastens():
+	case chain.stuck && !chain.hastens() && (bundle || !chain.drains):
 		return chain.errStuck
 	}
 	return nil
@@ -346,7 +346,7 @@ func (c *Control) release(chain *chain, through wire.Slot, now time.Time) {
 func (c *Control) Health(id wire.ChainID) view.Chain {
 	chain := c.chains[id]
 	health := view.Chain{Lag: chain.lag, Flagged: chain.flagged, Stuck: chain.stuck, Shed: chain.shed}
-	if c.Stop(id) != nil {
+	if c.Stop(id, false) != nil {
 		health.Shed = 1
 	}
 	return health

@@ -104,7 +104,7 @@ func (m *model) offer(s *source) {
 		no = c.MayEnter(s.caller, s.bytes, legsOn(1))
 	}
 	if no == nil {
-		no = c.Stop(1)
+		no = c.Stop(1, false)
 	}
 	var waiter *Waiter
 	j := job{from: s, claims: claims, offered: m.now}
@@ -118,7 +118,7 @@ func (m *model) offer(s *source) {
 
 func (m *model) admit(submission any, no *refusal.Error) {
 	j := submission.(job)
-	if no = cmp.Or(no, m.gateways[j.from.gateway].Stop(1)); no != nil {
+	if no = cmp.Or(no, m.gateways[j.from.gateway].Stop(1, false)); no != nil {
 		j.from.refused[no.Code]++
 		return
 	}

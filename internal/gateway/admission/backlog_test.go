@@ -154,15 +154,46 @@ func TestTheStartOfAFloodGetsNoNeighbourOfAStarvedChainRefused(t *testing.T) {
 	m.runs = 2
 	m.run(time.Second, neighbour)
 	flood := &source{count: 40, refused: map[refusal.Code]int{}}
+	c, flagged := m.gateways[0], 0
 	for i := range 5 * perSecond {
 		if neighbour.count = 0; i%8 == 0 {
 			neighbour.count = 1
 		}
-		m.step(slot, flood, neighbour)
+		if m.step(slot, flood, neighbour); c.Health(1).Flagged {
+			flagged++
+			require.NotNil(t, c.Stop(1, true), "a bundle would only abort")
+		}
 	}
+	require.Empty(t, neighbour.refused)
+	require.Less(t, neighbour.longestInAll, 3*time.Second)
+	require.Positive(t, flagged)
+	require.Less(t, flagged, perSecond*3/2, "the flood does not keep the chain flagged")
+}
+
+// The flag that the log gives a starved chain at the start of a flood aborts bundles.
+func TestTheStartOfAFloodGetsNoBundleOnAStarvedChainRefused(t *testing.T) {
+	m, flood := newModel(1), &source{count: 40}
+	m.runs = 2
 	var broken error
-	if len(neighbour.refused) > 0 {
-		broken = fmt.Errorf("the neighbour got %v", neighbour.refused)
+	for i := 0; i < 5*perSecond && broken == nil; i++ {
+		m.run(slot, flood)
+		if no := m.gateways[0].Stop(1, true); no != nil {
+			broken = fmt.Errorf("another caller's would get: %w", no)
+		}
 	}
 	knownbug.Shows(t, broken)
+}
+
+func TestAFlaggedChainThatStandsStillGetsNoTransactions(t *testing.T) {
+	m, s := newModel(1), &source{count: 40}
+	m.runs = 2
+	c := m.gateways[0]
+	for !c.Health(1).Flagged {
+		m.run(slot, s)
+	}
+	require.Nil(t, c.Stop(1, false))
+	m.runs = 0
+	m.run(time.Second, s)
+	require.Equal(t, refusal.ChainLagging, c.Stop(1, false).Code)
+	require.Zero(t, c.backlog.cost)
 }

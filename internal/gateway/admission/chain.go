@@ -24,11 +24,12 @@ type chain struct {
 	began      time.Time // when the chain could begin with the oldest
 	unfollowed wire.Slot // the newest slot with work whose outcome may not come
 
-	work  []wire.Slot // that gave it sections which no admitted report covers, ascending
-	ran   wire.Slot   // reports cover all up to here
-	moved wire.Slot   // when a report last covered work, an outcome came, or work appeared
-	lag   wire.Slot
-	stood time.Time // when it was last stuck
+	work   []wire.Slot // that gave it sections which no admitted report covers, ascending
+	ran    wire.Slot   // reports cover all up to here
+	moved  wire.Slot   // when a report last covered work, an outcome came, or work appeared
+	worked wire.Slot   // the same, but not when work appeared
+	lag    wire.Slot
+	stood  time.Time // when it was last stuck
 	// answered says that work has left since the last slot. A slow chain's reports are far apart, and it is not stuck.
 	answered bool
 
@@ -36,6 +37,7 @@ type chain struct {
 	news               bool // the registry has changed since the last slot
 	flagged, suspended bool
 	stuck              bool    // it is flagged, or has stood still for too long
+	drains             bool    // it is flagged, but is working its backlog off. Only bundles abort for a flag, so it takes transactions
 	lagged             bool    // since it became saturated
 	slowed             bool    // its pace and its limit fell by a third, and it still holds too much
 	usual              float64 // its rate when it was last not shed
@@ -107,12 +109,15 @@ func (c *chain) ordered(slot wire.Slot, params wire.Params) {
 func (c *chain) reported(slot, covered wire.Slot) {
 	c.ran = max(c.ran, covered)
 	if done, _ := slices.BinarySearch(c.work, covered+1); done > 0 {
-		c.work, c.moved = slices.Delete(c.work, 0, done), slot
+		c.work, c.moved, c.worked = slices.Delete(c.work, 0, done), slot, slot
 	}
 }
 
 // admits counts the first limit in legs, or large submissions would start one at a time.
 func (c *chain) admits(f *flow, claim Claim) bool {
+	if c.drains { // a window that has yet to learn its limit would add to the backlog
+		return c.legs < c.window.least || (c.window.saturated && c.window.admits(f.flying+claim.cost(), len(c.flows)))
+	}
 	return !c.stuck && (c.window.admits(f.flying+claim.cost(), len(c.flows)) || (!c.window.saturated && c.legs < c.window.first))
 }
 
@@ -170,7 +175,7 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 		c.lag = slot - c.work[0]
 	}
 	if c.answered {
-		c.moved = slot
+		c.moved, c.worked = slot, slot
 	}
 	c.flagged, c.answered, c.news = flagged, false, false
 	if c.window.saturated && c.window.refusing(now) {
@@ -179,6 +184,7 @@ func (c *chain) advance(slot wire.Slot, now time.Time, flagged bool, bounds lagB
 	if c.stuck = flagged || (len(c.work) > 0 && slot-c.moved > bounds.still); c.stuck {
 		c.stood = now
 	}
+	c.drains = flagged && c.worked != 0 && slot-c.worked <= bounds.still
 	c.lagged = c.lag > bounds.healthy || (c.lagged && c.window.saturated)
 	c.window.passed = 0
 	for i := 0; i < len(c.unrun) && c.unrun[i].slot <= c.ran; i++ { // transactions that wait for a key

@@ -357,7 +357,7 @@ func (c *Control) serve(f *flow, now time.Time, release func(any, *refusal.Error
 	if w == nil {
 		return true
 	}
-	pointless := w.submission == nil || f.chain.flagged || f.chain.suspended
+	pointless := w.submission == nil || f.chain.suspended || (f.chain.flagged && (len(w.claims) > 1 || !f.chain.drains))
 	var no *refusal.Error
 	if !pointless {
 		var fits bool
