@@ -1,8 +1,11 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// A gateway that says "overloaded" is full, but the network need not be: the gateway's machine may be slow. So a busy client gives what
+// A gateway that says "overloaded" is full, but the network need not be: the gateway's machine may be slow. So a client gives what
 // that one has no room for to a near gateway that has refused nothing lately. If the network is full, each of those soon refuses too, and
 // all traffic stays where it was. A chain that lags does so at every gateway, so its traffic never moves.
 //
@@ -23,8 +26,8 @@ func (l *link) noteFull(r *request, e *Error, now time.Duration) {
 
 // withRoom returns the gateway for a submission that would go to l. A full one keeps half of what filled it, so it stays at work and
 // refuses no more. It gets none that has been refused before.
-func (f *fleet) withRoom(l *link, chains []ChainID, refused bool, now time.Duration) *link {
-	if l == nil || now >= l.full.until || !f.busy {
+func (f *fleet) withRoom(l *link, r route, chains []ChainID, refused bool, now time.Duration) *link {
+	if l == nil || now >= l.full.until {
 		return l
 	}
 	if e := l.pauses.find(false, chains, now); e != nil && e.Code != CodeOverloaded {
@@ -33,8 +36,9 @@ func (f *fleet) withRoom(l *link, chains []ChainID, refused bool, now time.Durat
 		return l
 	}
 	least := l
-	for _, other := range f.usual() {
-		hasRoom := other.welcomes(chains, now) && !other.pauses.lately(now) && now >= other.warmAt
+	for rank := range f.links { // in the route's order, so that light clients do not all turn to one
+		other := f.choice(r, rank)
+		hasRoom := other.welcomes(chains, now) && !other.pauses.lately(now) && now >= other.warmAt && slices.Contains(f.usual(), other)
 		if hasRoom && (least == l || len(other.attempts) < len(least.attempts)) {
 			least = other
 		}
@@ -49,7 +53,7 @@ func (d *dispatcher) choose(r *request, from int, now time.Duration) (*link, int
 	if r.submission == nil || r.placed || r.exposed() || len(r.words) > 0 {
 		return l, rank
 	}
-	if other := f.withRoom(l, r.chains, r.retries > 0, now); other != l {
+	if other := f.withRoom(l, r.route, r.chains, r.retries > 0, now); other != l {
 		return other, f.rankOf(r.route, other)
 	}
 	return l, rank

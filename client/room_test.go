@@ -14,7 +14,6 @@ import (
 	"harborline.example/harborline/client"
 	"harborline.example/harborline/internal/process/api/frame"
 	"harborline.example/harborline/internal/protocol/wire"
-	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -102,14 +101,10 @@ func TestALaggingChainsCallsStayAtTheirGateway(t *testing.T) {
 }
 
 func TestALightClientTurnsToAGatewayThatHasRoom(t *testing.T) {
-	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		gateways := newFakes(t, commits, commits)
 		c, s := dial(t, gateways, client.Options{}), build(t, "chain-1")
 		gateways[c.UsualGateway(s)].set(crowded(client.CodeOverloaded, "chain-1", overloadPause))
-		if _, broken = c.Submit(t.Context(), s); broken != nil {
-			requireDeclined(t, broken, client.CodeOverloaded)
-		}
+		mustCommit(t, c, s)
 	})
-	knownbug.Shows(t, broken)
 }

@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
 - [A stranger's copies got the call beside them refused](a-copy-in-flight-gets-a-call-refused.md)
 - [One storage node that kept crashing stopped all packs](a-crash-loop-stopped-packs.md)
+- [The start of a flood got a starved chain's other callers refused](a-flagged-chain-refuses-transactions.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)
 - [A grown storage group lost its past with its first nodes](a-grown-group-lost-its-past.md)
 - [One lane in 64 was a byte shorter](a-lane-of-five-bytes.md)

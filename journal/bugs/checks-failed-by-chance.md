@@ -36,7 +36,7 @@ waits for the disk, but then no check would use a real one.
 **`.ci/quick`** took 258 s on 32 idle cores with empty build caches, and 152 s with full ones, in one run each.
 
 **The tests of isolation, run again on starved cores.** Beside 8 busy loops on each of two cores, 12 of the 13 heavy neighbours got no bystander refused. "Calls that write much" did, in 7 of 7 runs, and in 6 of 6 with the earlier
-refusal after 26 slots. The bystander got `chain_lagging`, and in the run that we read the neighbour's calls waited up to 4 s. We take a chain's first window of 256 for the cause, as in `TestTheStartOfAFloodGetsNoNeighbourOfAStarvedChainRefused`, which is expected to fail.
+refusal after 26 slots. The bystander got `chain_lagging`, and in the run that we read the neighbour's calls waited up to 4 s. We take a chain's first window of 256 for the cause, as in `TestTheStartOfAFloodGetsNoBundleOnAStarvedChainRefused`, which is expected to fail.
 With a first window of 96, a quiet chain behind a slow log was shed, so that was not kept.
 
 `TestASlowChainShedsOnlyItsExcess` passed 5 of 5 times on one core beside 10 busy loops. Beside 6, its slow chain got a share of 14%, so a third is still asked only with `-timed`. There three neighbours, with the watchers, also passed without

@@ -177,7 +177,6 @@ export class Caller {
         inquire,
         traffic,
         following,
-        isBusy: this.#home.isBusy,
         bytes,
         network: this.network,
         budget: this.#budget,

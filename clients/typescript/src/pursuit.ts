@@ -127,8 +127,6 @@ export interface Plan<T> {
   traffic?: Traffic | undefined;
   /** Set for a follower's call, which only a refusal by every gateway ends before the timeout. */
   following?: boolean;
-  /** The client has a connection to every gateway. */
-  isBusy?: boolean;
   /** The request's size. */
   bytes?: number;
   network: { revision: number };
@@ -455,12 +453,12 @@ class Pursuit<T> implements Member {
   }
 
   /**
-   * A full gateway may only be slow, so a busy client's submission turns to one that has refused nothing lately. If the network is
+   * A full gateway may only be slow, so a submission turns to one that has refused nothing lately. If the network is
    * full, that soon refuses too. One that follows others of its signer, or may be ordered, stays where it is.
    */
   #seekRoom(now: number): void {
-    const [{ traffic, isBusy }, [usual]] = [this.plan, this.#idle];
-    if (!isBusy || traffic?.kind !== "submissions" || !usual?.pauses.lasted(now - leastPenaltyMs)) return;
+    const [{ traffic }, [usual]] = [this.plan, this.#idle];
+    if (traffic?.kind !== "submissions" || !usual?.pauses.lasted(now - leastPenaltyMs)) return;
     if (this.#exposed || this.#open.length > 0 || this.#turn?.isFirst === false) return;
     if ((usual.pauses.find(traffic, now) ?? this.#lastError)?.code !== "overloaded") return;
     const hasRoom = (other: Gateway) =>

@@ -87,14 +87,13 @@ test("a lagging chain is still asked about a submission that was sent before", a
 });
 
 /** Sends five submissions in turn. Their usual gateway refuses them in the chain's name, and the other takes them. */
-async function besideRoom(code: string, isBusy: boolean) {
+async function besideRoom(code: string) {
   const gateways = [1, 2].map((port) => new Gateway(`http://127.0.0.1:${port}`, fake.network, {}));
   const plan = {
     gateways,
     network: fake.network,
     budget: new RetryBudget(),
     traffic: on("a"),
-    isBusy,
     signal: undefined,
   };
   const times = { patienceMs: 60_000, retryForMs: 100, timeoutMs: 60_000 };
@@ -108,10 +107,9 @@ async function besideRoom(code: string, isBusy: boolean) {
   return [...ends];
 }
 
-test("a busy client gives what one gateway has no room for to another, unless the chain lags", async (t) => {
+test("a client gives what one gateway has no room for to another, unless the chain lags", async (t) => {
   const within = simulateTime(t);
   await within(sleep(10), 100);
-  assert.deepEqual(await within(besideRoom("overloaded", true), 5_000), ["taken"]);
-  assert.deepEqual(await within(besideRoom("overloaded", false), 5_000), ["overloaded"]);
-  assert.deepEqual(await within(besideRoom("chain_lagging", true), 5_000), ["chain_lagging"]);
+  assert.deepEqual(await within(besideRoom("overloaded"), 5_000), ["taken"]);
+  assert.deepEqual(await within(besideRoom("chain_lagging"), 5_000), ["chain_lagging"]);
 });
