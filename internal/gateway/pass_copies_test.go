@@ -111,6 +111,19 @@ func TestCopiesTakeNoRoomFromTheCallsBesideThem(t *testing.T) {
 	}
 }
 
+func TestALargeCopyTakesNoRoomFromSmallCalls(t *testing.T) {
+	w := newSponsored(t)
+	large := w.withPass(time.Hour, call{1, "add", 3500})
+	w.commits(time.Second, w.submit(1, large))
+	w.Run(31 * time.Second)
+	w.submit(0, large)
+	var beside []*attempt
+	for range 3 {
+		beside = append(beside, w.submit(0, w.withPass(time.Hour, add(1))))
+	}
+	w.commits(time.Second, beside...)
+}
+
 func TestNoMoreCallsWaitForARefundThanMayGetOne(t *testing.T) {
 	w := newSponsored(t)
 	w.isolate(w.Network.Executors(2), true)

@@ -65,7 +65,7 @@ func (t *Table) screenPasses(f *flight, now time.Time) bool {
 		}
 	}
 	return !t.needsBatch(f) || t.holdToPasses(f, now, func(charges []pass.Charge, now wire.Time) *refusal.Error {
-		if t.mayAwaitRefund(charges, now) {
+		if t.mayAwaitRefund(charges, true, now) {
 			return nil
 		}
 		return t.meter.Refusal(charges, now)
@@ -78,13 +78,13 @@ func (t *Table) chargePasses(f *flight) bool {
 	if f.passes == nil || t.expired(f) {
 		return true
 	}
-	p := f.passes
+	p, newcomer := f.passes, !f.passes.waits
 	t.refunds.stopWaiting(p)
 	return t.holdToPasses(f, t.cfg.Now(), func(charges []pass.Charge, now wire.Time) *refusal.Error {
 		no := t.meter.Charge(charges, now)
 		if no == nil {
 			p.open = slices.Clone(charges)
-		} else if t.mayAwaitRefund(charges, now) {
+		} else if t.mayAwaitRefund(charges, newcomer, now) {
 			t.refunds.wait(p)
 			return nil
 		}
@@ -117,7 +117,7 @@ func (t *Table) settlePass(f *flight, chain wire.ChainID, place wire.Place, now 
 		t.meter.RefundCopy(&p.open[i], wire.Wanted{ID: f.ID, Expiry: f.expiry}, t.timeAt(now), t.cfg.View.Header.Time)
 	}
 	if p.counted {
-		t.refunds.add(p.open[i:i+1], prospect{open: -1})
+		t.refunds.add(p.open[i:i+1], -1, 0)
 	}
 	p.open = slices.Delete(p.open, i, i+1)
 }
