@@ -532,6 +532,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [`recover` suggested an end before slots that a pack had](recover-ends-before-a-pack.md)
 - [`recover` hung for minutes beside a silent bucket](recover-hangs-beside-a-silent-bucket.md)
 - [A recovery dropped the only state of slots that it could have kept](recovery-drops-the-state-of-a-kept-slot.md)
+- [A recovery kept a dropped block whose batches no node could find](recovery-keeps-a-dropped-block-beside-packs.md)
 - [A recovery lost an owner's objection](recovery-loses-an-objection.md)
 - [A recovery does not say that clients have lost all gateways](recovery-strands-clients.md)
 - [Beside a frozen gateway, a true refusal became a minute of waiting](refusal-beside-a-frozen-gateway.md)

@@ -29,6 +29,24 @@ func TestAPlanKeepsAnUnfinishedBlockWhoseBatchAPackHas(t *testing.T) {
 	}
 }
 
+// The lost log may have dropped the block, and packed its batch under another slot, where no repair looks.
+func TestAPlanKeepsNoUnfinishedBlockWhoseBatchTheOrderedPacksLack(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherLog bool
+		lacking  wire.StorageCause
+		kept     int
+	}{
+		"the pack has it":               {kept: 501},
+		"the pack has another block":    {otherLog: true, kept: 500},
+		"the nodes have yet to be sure": {otherLog: true, lacking: wire.StorageCatchingUp, kept: 501},
+	} {
+		s := newStage(t)
+		s.tail, s.packed, s.stripes = new(s.restoreWithTail(1)), true, 12
+		s.otherLog, s.lacking = c.otherLog, c.lacking
+		require.Equal(t, c.kept, s.kept(recovery.Wishes{}), name)
+	}
+}
+
 // Slow archives may keep every node from repairing anything for many seconds.
 func TestAPlanCutsNoSlotsThatStorageIsStillReadingFromAPack(t *testing.T) {
 	for _, answer := range []wire.StorageCause{wire.StorageBusy, wire.StoragePacked} {

@@ -34,10 +34,12 @@ type stage struct {
 	stripes int                  // so many of the last storage nodes have a stripe of a pack of all slots, which has no certificate
 	waived  []wire.LostSpan      // were given up, and storage still lacks them
 
+	packed           bool              // storage has ordered packs of the lost log, and so lists nothing as unheld
 	earlier          bool              // storage nodes name no stripe, as those of 0.6.0 that could not read theirs
 	otherLog, rotten bool              // that pack has other batches, or cannot be read
 	failing          int               // so many of the first storage nodes have archives that refuse reads
 	listsFail        bool              // and lists
+	lacking          wire.StorageCause // unless zero, that of a node which does not find a section
 	reading          wire.StorageCause // unless zero, the answer of a node that can read it
 
 	saved map[wire.NodeID][]wire.Slot // the states of the executors that tell of theirs
@@ -177,7 +179,9 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 				answers[i] = s.tail
 			}
 		case *wire.AskUnheld:
-			if int(node.ID.Index) < s.unheld {
+			if s.packed {
+				continue
+			} else if answers[i] = new(wire.Unheld); int(node.ID.Index) < s.unheld {
 				answers[i] = &wire.Unheld{Roots: q.Roots}
 			}
 		case *wire.AskShards:
@@ -197,7 +201,7 @@ func (s *stage) Ask(to []recovery.Node, question wire.Message) []wire.Message {
 func (s *stage) readPack(reader recovery.Node) (a wire.ShardAnswer) {
 	all := s.network.Storage().Nodes
 	if int(reader.ID.Index) < len(all)-s.stripes || s.otherLog {
-		return wire.ShardAnswer{Cause: wire.StorageNotFound}
+		return wire.ShardAnswer{Cause: cmp.Or(s.lacking, wire.StorageNotFound)}
 	} else if min(s.stripes, len(all)-s.failing) >= 7 && !s.rotten {
 		return wire.ShardAnswer{Cause: cmp.Or(s.reading, wire.StoragePacked)}
 	}

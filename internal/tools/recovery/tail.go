@@ -35,6 +35,7 @@ func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire
 	}
 	asked := s.running(wire.RoleStorage)
 	answers := nodes.Ask(asked, ask)
+	readUnheld(nodes, asked, answers, block.Slot, batches)
 	for i, root := range ask.Roots {
 		var lacking, others wire.MemberSet // a seat's earlier holder may answer too
 		for j, answer := range answers {
@@ -58,6 +59,35 @@ func (s *Survey) lostBatches(nodes Nodes, block *wire.BlockHeader) (lost []*wire
 		}
 	}
 	return lost
+}
+
+// readUnheld fills in the answers of nodes that list nothing as unheld, as they do once packs have those slots. It has them look
+// for a section of each batch where a repair would. Only a node that is sure of all that it holds says that one is not found.
+func readUnheld(nodes Nodes, asked []Node, answers []wire.Message, slot wire.Slot, batches []wire.CertifiedBatch) {
+	var readers []Node
+	var lists []*wire.Unheld
+	for i, answer := range answers {
+		if _, listed := answer.(*wire.Unheld); !listed {
+			list := new(wire.Unheld)
+			answers[i], readers, lists = list, append(readers, asked[i]), append(lists, list)
+		}
+	}
+	var sections []wire.SectionName
+	for i := 0; i < len(batches) && len(readers) > 0; i++ {
+		if h := &batches[i].Header; len(h.Sections) > 0 {
+			sections = append(sections, wire.SectionName{Slot: slot, Batch: h.Root(), Chain: h.Sections[0].Chain})
+		}
+	}
+	for some := range slices.Chunk(sections, sectionsAtOnce) {
+		for i, answer := range nodes.Ask(readers, &wire.AskShards{Sections: some}) {
+			shards, ok := answer.(*wire.Shards)
+			for j := 0; ok && len(shards.Answers) == len(some) && j < len(some); j++ {
+				if shards.Answers[j].Cause == wire.StorageNotFound {
+					lists[i].Roots = append(lists[i].Roots, some[j].Batch)
+				}
+			}
+		}
+	}
 }
 
 func (s *Survey) batchesOf(nodes Nodes, block *wire.BlockHeader) []wire.CertifiedBatch {
