@@ -54,3 +54,5 @@ One other seed failed, with no growth in it: a timeout after dropped blocks acro
 
 - That the guard only had to relax. It had never looked at earlier sizes for an added seat, and so would have let their stripes go one after another once the first seats were lost.
 - That the search for lost batches would ask the added seats. It asks those who owe a batch and name a pack, and an added seat does neither. It now asks them, and waits for those that are silent.
+
+The case `packs-follow-a-grown-group` failed in its first whole CI, since the machine's disk was four fifths full, and nodes without an archive then wait by design. Those nodes now get small disks of their own.

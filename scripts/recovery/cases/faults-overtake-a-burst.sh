@@ -1,5 +1,5 @@
 # Three clients send bursts of 800 payments while chains stand still, and gateways are frozen and killed. All settings are the defaults, and no
-# node lies. Right: no transaction aborts as overtaken. At most one bundle in 100 does, as docs/reference/known-issues.md says.
+# node lies. Right: no transaction aborts as overtaken. At most one bundle in 100 does: one that a frozen gateway orders late must.
 # ROUNDS of faults take 3 s each, and CONTROL=1 makes none.
 make_net 4 4 "$(for i in 2 3; do
 	printf '[[chain]]\nname = "pay%d"\napp = "payments"\naccounts = ["%s"]\nbalance = 1_000_000_000\nexecutors = [%s]\n' $i "$ACCOUNT" "$(hosts 3)"

@@ -4,6 +4,8 @@ make_net 4 4; new_archive $STORAGE; boot
 MEMO=4000 pay 50 2 record; release_shards
 added() { "$H" member add storage "$new" --key ana > said 2>&1 || "$H" member list 2> /dev/null | grep -q "${new#*@}"; }
 for i in {4..11}; do
+	# A node without an archive takes the past only while a fifth of its disk is free, which the machine's need not be.
+	[ $((i % 2)) = 1 ] || { mkdir net/nodes/new-$i && mount -t tmpfs -o size=4g,mode=700 disk net/nodes/new-$i; } || die "mounting a disk"
 	new=$(successor new-$i $((12500 + 2 * i)))
 	[ $((i % 2)) = 0 ] || new_archive new-$i
 	within 90 added || die "adding storage:$i: $(brief 400 < said)"
