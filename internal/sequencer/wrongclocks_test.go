@@ -41,15 +41,21 @@ func TestAJumpThatStorageSharesIsDoubtedAllTheSame(t *testing.T) {
 
 // The one that boots sees just what a slow clock sees after an outage, so the log can regain a lead that it had lost.
 func TestABootBesideFastClocksGivesTheLogNoGreaterLeadThanItHasHad(t *testing.T) {
-	c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
-	lead := c.greatestLead(time.Second)
-	c.sequencers[2].Crash()
-	c.start(c.sequencers[1])
-	c.Run(time.Second) // so that both fast ones can give it their ceilings before the next slot
-	c.start(c.sequencers[2])
-	later := c.greatestLead(10 * time.Second)
-	require.Less(t, later, 20*time.Second+100*ms)
-	require.Greater(t, later, lead+100*ms)
+	for _, apart := range []time.Duration{0, time.Second} {
+		t.Run(apart.String(), func(t *testing.T) {
+			c := idleLogThatLosesItsLead(t, func(_ *cluster, n *sim.Node) { n.Kill() })
+			lead := c.greatestLead(time.Second)
+			c.sequencers[2].Crash()
+			c.start(c.sequencers[1])
+			c.Run(apart)
+			c.start(c.sequencers[2])
+			later := c.greatestLead(10 * time.Second)
+			require.Less(t, later, 20*time.Second+100*ms)
+			if apart > 0 { // only then can both fast ones surely give it their ceilings before the next slot
+				require.Greater(t, later, lead+100*ms)
+			}
+		})
+	}
 }
 
 // The slow ones see just what two right clocks see when a fast one is back, so the log can stay behind.

@@ -31,3 +31,6 @@ No rule of the log changes. Both seeds pass at b351aa6b with this alone. It had 
 
 **Tests.** `TestAcrossRegionsAChainThatHasToFetchLosesNoBundleForWhichOthersWait`, and `TestFarApartEachTurnToWithdrawLeavesAWorkingChainTheTimeToReport` for both turns.
 `TestAChainThatIsFarFromNearSequencersLosesNoBundleForWhichOthersWait` is expected to fail. The simulator now holds each cast no to the manual's conditions, where it had asked only for a heartbeat.
+
+**What a test on real processes found afterwards** (its figures). With regions 180 or 240 ms apart, voters of 0.6.0 depose each new leader that slows its slots, until an old one leads. No payment failed.
+On crowded cores, two of three runs with only new nodes went on casting about 35 votes to depose every 11 s, where old nodes cast 0, 0 and 40 in all. That is untraced. A guess is that each member works out the gap from its own round trip and pool.
