@@ -1,9 +1,7 @@
 package gateway_test
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -78,72 +76,18 @@ func TestACallThatIsSentBackCostsItsPassNothing(t *testing.T) {
 	w.hasJustOneBurst()
 }
 
-func TestACopyThatAGatewayDoesNotKnowIsNotStored(t *testing.T) {
+func TestACopyThatAGatewayDoesNotKnowIsNotStoredAndTakesNoRoomMeanwhile(t *testing.T) {
 	w := newSponsored(t)
 	committed := w.spendAndRest(1)
 	w.stores = 0
-	w.commits(time.Second, w.submit(0, committed[0]))
+	for _, s := range committed {
+		w.submit(0, s)
+	}
 	var broken error
-	if w.stores > 0 {
-		broken = errors.New("the copy was stored")
+	if no := w.await(time.Second, w.submit(0, w.withPass(time.Hour, add(1)))).Refusal; no != nil {
+		require.Equal(t, refusal.PassUsedUp, no.Code)
+		require.NotZero(t, w.stores)
+		broken = errors.New("the copies were stored, and a call beside them was refused")
 	}
 	knownbug.Shows(t, broken)
-}
-
-func TestCopiesTakeNoRoomFromTheCallsBesideThem(t *testing.T) {
-	for _, after := range []time.Duration{0, 2 * time.Millisecond} {
-		t.Run(after.String(), func(t *testing.T) {
-			w := newSponsored(t)
-			for _, s := range w.spendAndRest(1) {
-				w.submit(0, s)
-			}
-			w.Run(after)
-			var beside []*attempt
-			for range 3 {
-				beside = append(beside, w.submit(0, w.withPass(time.Hour, add(1))))
-			}
-			w.commits(time.Second, beside...)
-			require.True(t, slices.IsSortedFunc(beside, func(a, b *attempt) int {
-				return cmp.Compare(a.last().Outcomes[0].Outcome.Place.Slot, b.last().Outcomes[0].Outcome.Place.Slot)
-			}))
-			w.refuses(refusal.PassUsedUp, w.withPass(time.Hour, add(1)))
-		})
-	}
-}
-
-func TestALargeCopyTakesNoRoomFromSmallCalls(t *testing.T) {
-	w := newSponsored(t)
-	large := w.withPass(time.Hour, call{1, "add", 3500})
-	w.commits(time.Second, w.submit(1, large))
-	w.Run(31 * time.Second)
-	w.submit(0, large)
-	var beside []*attempt
-	for range 3 {
-		beside = append(beside, w.submit(0, w.withPass(time.Hour, add(1))))
-	}
-	w.commits(time.Second, beside...)
-}
-
-func TestNoMoreCallsWaitForARefundThanMayGetOne(t *testing.T) {
-	w := newSponsored(t)
-	w.isolate(w.Network.Executors(2), true)
-	var burst []*attempt
-	for i := range 10 {
-		calls := []call{add(1)}
-		if i < 3 { // so that chain 1 has no outcome before the deadline
-			calls = append(calls, add(2))
-		}
-		burst = append(burst, w.submit(0, w.withPass(time.Hour, calls...)))
-		w.Run(5 * time.Millisecond)
-	}
-	for _, a := range burst[6:] {
-		require.Equal(t, refusal.PassUsedUp, w.await(5*time.Second, a).Refusal.Code)
-	}
-	require.False(t, burst[0].last().Stage.Last())
-	for _, a := range burst[3:6] {
-		require.Empty(t, a.updates)
-	}
-	for _, a := range burst[3:6] {
-		require.Equal(t, refusal.PassUsedUp, w.await(5*time.Second, a).Refusal.Code)
-	}
 }

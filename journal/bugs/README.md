@@ -6,7 +6,6 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [One signer's burst provoked its own refusals](a-burst-provokes-its-own-refusals.md)
 - [The test of upgrades took a call that was signed again for a lost one](a-call-signed-again-passed-for-lost.md)
 - [A lying chain made an honest gateway call an abort expired](a-chain-stops-the-search.md)
-- [A stranger's copies got the call beside them refused](a-copy-in-flight-gets-a-call-refused.md)
 - [One storage node that kept crashing stopped all packs](a-crash-loop-stopped-packs.md)
 - [The start of a flood got a starved chain's other callers refused](a-flagged-chain-refuses-transactions.md)
 - [A gateway and a chain that lied together could show a later copy's abort](a-gateway-and-a-chain-show-a-later-copy.md)

@@ -19,7 +19,11 @@ A call that has entered a batch and then expires in an outage stays charged: its
 
 **Cost.** A count grows by 16 bytes, and a gateway remembers up to about a million ids of copies. A sponsored submission takes one more allocation. That was not timed.
 
-**Left.** The first copy at each gateway is still stored and counted by `usage`, and [calls beside it wait](a-copy-in-flight-gets-a-call-refused.md) until the chain answers. It stays charged if the chain gives no outcome, or if its bundle ends by the log's word.
-`TestACopyThatAGatewayDoesNotKnowIsNotStored` is the expected failure.
+**Left.** The first copy at each gateway is still stored and counted by `usage`, and holds its room until the chain answers. It stays charged if the chain gives no outcome, or if its bundle ends by the log's word.
+`TestACopyThatAGatewayDoesNotKnowIsNotStoredAndTakesNoRoomMeanwhile` is the expected failure.
 
 **Tests.** `TestCopiesThatAGatewayDoesNotKnowLeaveAPassItsRoom`, `TestACallThatIsSentBackCostsItsPassNothing`, and `internal/protocol/pass/refund_test.go` for the bounds.
+
+**A wait for the refund was built, and taken out** (3867024e, 8b8de4fe). A call that found its pass used up was parked while the pass had legs whose chain had not answered.
+A test on real processes then paused the chain for 6 s. Clients found the parked calls overdue and took them to the next gateway, which allows a burst of its own: 231 to 400 commits where 200 were allowed, and up to 40 calls that hung until their timeout (that test's figures).
+That is worse than a refusal that can be sent again. A next attempt must tell the client that its call waits.

@@ -7,8 +7,8 @@ import (
 )
 
 // A flight is parked while a batch would do harm or no good: executors skip an entry that is not valid yet, sequencers
-// hold back a whole lane for one that is over a quota, and none may pass its senders' earlier ones (order.go). It is also
-// parked while its pass may yet get room back (refunds.go). Its signatures hold, and no load has it refused. It counts in no window.
+// hold back a whole lane for one that is over a quota, and none may pass its senders' earlier ones (order.go). Its
+// signatures hold, and no load has it refused. It counts in no window.
 
 func (t *Table) park(f *flight) {
 	t.cfg.Admission.Park(f.claims)
@@ -21,14 +21,13 @@ func (t *Table) enterOrPark(f *flight) bool {
 		t.park(f)
 		return false
 	}
-	t.enterBatch(f)
+	f.enterBatch()
 	return true
 }
 
-func (t *Table) enterBatch(f *flight) {
-	if f.state = batched; f.passes != nil && !f.passes.batched {
+func (f *flight) enterBatch() {
+	if f.state = batched; f.passes != nil {
 		f.passes.batched = true
-		t.refunds.begin(f)
 	}
 	f.followNone()
 }
@@ -51,14 +50,11 @@ func (t *Table) unpark(now time.Time) {
 		if t.reviewPlace(f); !t.stillWanted(f) || !t.hasTurn(f) || !t.Allowed(&f.Submission) {
 			return true
 		}
-		if f.passes.awaitsRefund() && !t.chargePasses(f) {
-			return true
-		}
-		if f.passes.awaitsRefund() || f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
+		if f.validFrom > t.cfg.View.Header.Time || !t.chooseLane(f) || !t.cfg.Admission.Unpark(f.claims, now) {
 			return false
 		}
 		f.admitted = now.Sub(f.arrived)
-		t.enterBatch(f)
+		f.enterBatch()
 		t.cfg.Batch(&f.Submission)
 		return true
 	})

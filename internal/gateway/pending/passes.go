@@ -24,8 +24,6 @@ type passes struct {
 	current   func() bool   // reports whether the registry is still the one that judged it
 	open      []pass.Charge // those that have been made, and may yet be given back
 	batched   bool          // it has entered a batch, so it may be stored
-	counted   bool          // the open ones count in Table.refunds
-	waits     bool          // for a refund to others, and has not been charged
 }
 
 // passesOf judges a submission that has just been split.
@@ -64,32 +62,19 @@ func (t *Table) screenPasses(f *flight, now time.Time) bool {
 			f.Weigh()
 		}
 	}
-	return !t.needsBatch(f) || t.holdToPasses(f, now, func(charges []pass.Charge, now wire.Time) *refusal.Error {
-		if t.mayAwaitRefund(charges, true, now) {
-			return nil
-		}
-		return t.meter.Refusal(charges, now)
-	})
+	return !t.needsBatch(f) || t.holdToPasses(f, now, t.meter.Refusal)
 }
 
-// chargePasses reports whether a flight whose signatures hold may go on: to a batch, or to be parked if it awaitsRefund. If not, it has
-// been dealt with.
+// chargePasses reports whether a flight whose signatures hold may go on to a batch. If not, it has been dealt with.
 func (t *Table) chargePasses(f *flight) bool {
 	if f.passes == nil || t.expired(f) {
 		return true
 	}
-	p, newcomer := f.passes, !f.passes.waits
-	t.refunds.stopWaiting(p)
-	return t.holdToPasses(f, t.cfg.Now(), func(charges []pass.Charge, now wire.Time) *refusal.Error {
-		no := t.meter.Charge(charges, now)
-		if no == nil {
-			p.open = slices.Clone(charges)
-		} else if t.mayAwaitRefund(charges, newcomer, now) {
-			t.refunds.wait(p)
-			return nil
-		}
-		return no
-	})
+	if !t.holdToPasses(f, t.cfg.Now(), t.meter.Charge) {
+		return false
+	}
+	f.passes.open = slices.Clone(f.passes.charges)
+	return true
 }
 
 // refundUnbatched gives back the charges of a flight that leaves batching without having been in a batch.
@@ -116,9 +101,6 @@ func (t *Table) settlePass(f *flight, chain wire.ChainID, place wire.Place, now 
 	if place.Slot != 0 && place.Slot <= f.cameAfter {
 		t.meter.RefundCopy(&p.open[i], wire.Wanted{ID: f.ID, Expiry: f.expiry}, t.timeAt(now), t.cfg.View.Header.Time)
 	}
-	if p.counted {
-		t.refunds.add(p.open[i:i+1], -1, 0)
-	}
 	p.open = slices.Delete(p.open, i, i+1)
 }
 
@@ -128,7 +110,6 @@ func (p *passes) unsettled() bool { return p != nil && len(p.open) > 0 }
 func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge, wire.Time) *refusal.Error) bool {
 	p := f.passes
 	if place := t.meter.Saved(p.sponsored, f.ID); place.Slot != 0 {
-		t.disown(f)
 		t.makePassive(f)
 		t.adopt(f, place)
 		return false
@@ -140,7 +121,6 @@ func (t *Table) holdToPasses(f *flight, now time.Time, meter func([]pass.Charge,
 		no = meter(p.charges, t.timeAt(now))
 	}
 	if no != nil {
-		t.disown(f)
 		chain, _ := t.cfg.Network.ChainNamed(no.Chain)
 		t.refuseUnlessSaved(f, chain, no, p.current)
 	}
@@ -172,7 +152,9 @@ func (t *Table) Allowed(s *batching.Submission) bool {
 	if p.no == nil {
 		return true
 	}
-	t.disown(f)
+	if t.byID[f.ID] == f {
+		delete(t.byID, f.ID)
+	}
 	chain, _ := n.ChainNamed(p.no.Chain)
 	t.refuseUnlessSaved(f, chain, p.no, p.current)
 	return false

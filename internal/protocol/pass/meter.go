@@ -47,12 +47,6 @@ func ChargeOf(n *wire.Network, chain wire.ChainID, name string, position int, le
 	}
 }
 
-// Count names what a charge is made to.
-type Count short
-
-// Count is the same for a signer's passes that differ only in their expiry.
-func (c *Charge) Count() Count { return Count(c.count) }
-
 // shareOf needs a part that is no larger than the whole.
 func shareOf(period time.Duration, part, whole uint64) time.Duration {
 	high, low := bits.Mul64(uint64(period), part)

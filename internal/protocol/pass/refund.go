@@ -20,20 +20,6 @@ func (m *Meter) Refund(c *Charge, now wire.Time) {
 	m.of(c.chain).counts.set(c.count, own, m.share())
 }
 
-// Sum is some charges to one Count.
-type Sum struct{ calls, bytes time.Duration }
-
-// With returns the sum with a charge added so many times, which may be negative.
-func (s Sum) With(c *Charge, times int) Sum {
-	return Sum{s.calls + time.Duration(times)*c.calls, s.bytes + time.Duration(times)*c.bytes}
-}
-
-// WouldFit reports whether a pass would have room for a charge, if some were refunded and others made first.
-func (m *Meter) WouldFit(c *Charge, refunded, made Sum, now wire.Time) bool {
-	next := m.countAt(c, now).after(c, now)
-	return max(next.calls-refunded.calls+made.calls, next.bytes-refunded.bytes+made.bytes) <= c.period
-}
-
 // copies has the ids whose copies were stored for nothing. It forgets none before its expiry, or that could be done again and again.
 type copies struct {
 	newest[bool]
