@@ -213,6 +213,14 @@ func TestARestoreNamesAHoleAmongThePieces(t *testing.T) {
 }
 
 func TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces(t *testing.T) {
+	requireNamed(t, "slots")
+}
+
+// Its pieces end at the last pack before it closed.
+func TestARestoreNamesAClosedSegmentOfWhichOnlyPiecesAreLeft(t *testing.T) { requireNamed(t, "slots/") }
+
+// requireNamed deletes those files of the last closed segment whose names begin so.
+func requireNamed(t *testing.T, gone string) {
 	c, victim, archive := keeping(t, 100<<10, 32)
 	openHasPieces := func() bool {
 		sealed := len(filesIn(archive, "slots/0"))
@@ -222,7 +230,7 @@ func TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces(t *testing.T) {
 	kill(c.sequencers...)
 	lost := fmt.Sprintf("/%010d", len(filesIn(archive, "slots/0")))
 	maps.DeleteFunc(archive.Files, func(name string, _ []byte) bool {
-		return strings.HasPrefix(name, "slots") && strings.Contains(name, lost)
+		return strings.HasPrefix(name, gone) && strings.Contains(name, lost)
 	})
 	victim.Wipe()
 	var named []string

@@ -23,3 +23,6 @@ A restore looks for pieces 16 numbers past the last that it has found, and names
 **What no restore can see.** A loss of the archive's newest files, or of over 15 segments in a row before the open one.
 
 **Tests.** `disklog/recheck_test.go`, and `TestARestoreNamesAClosedSegmentThatIsGoneWithAllItsPieces`.
+
+**What the fix missed.** A test on real processes deleted only a closed segment's file. Its pieces end at the last pack before the close, so 448 slots were left out, and `restore` named nothing.
+Pieces no longer stand for a segment that has a later one: `TestARestoreNamesAClosedSegmentOfWhichOnlyPiecesAreLeft`. A file that is cut short, and rot in a closed segment's spare pieces, still go unnamed there. `recover` then says which slots no sequencer has.

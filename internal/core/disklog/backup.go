@@ -167,7 +167,7 @@ func (s *segments) later(how Extension, damaged *reported) (map[Segment]Twin, er
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnreachable, err.Error())
 	}
-	last, hollow := Segment(s.newest.Load()), s.refuseHollow(files, damaged)
+	last, hollow, listed := Segment(s.newest.Load()), s.refuseHollow(files, damaged), files
 	if how.Fetch {
 		if files, err = s.withPieces(files, last, how.Hole); err != nil {
 			return nil, err
@@ -182,7 +182,7 @@ func (s *segments) later(how Extension, damaged *reported) (map[Segment]Twin, er
 		return nil, hollow
 	}
 	if how.Fetch && how.Hole != nil {
-		for _, segment := range missingFrom(files, last) {
+		for _, segment := range missingFrom(listed, files, last) {
 			how.Hole(fileName(segment, identity{})[:numberDigits])
 		}
 	}

@@ -152,15 +152,16 @@ func (s *segments) withPieces(files []node.ArchivedFile, from Segment, hole func
 	return files, nil
 }
 
-// missingFrom lists the numbers from one on of which an archive has nothing, though it has a later one.
-func missingFrom(files []node.ArchivedFile, from Segment) (missing []Segment) {
+// missingFrom lists the numbers from one on that have a later one, and so were closed, but that the archive has in no whole file.
+// Pieces do not make up for that, since they end at the last pack before the close.
+func missingFrom(listed, withPieces []node.ArchivedFile, from Segment) (missing []Segment) {
 	found := map[Segment]bool{}
-	for _, file := range files {
+	for _, file := range listed {
 		if n, ok := parseName(file.Name); ok && file.Size > 0 {
 			found[n.segment] = true
 		}
 	}
-	for segment, highest := max(from, 1), highestOf(files); segment < highest; segment++ {
+	for segment, highest := max(from, 1), highestOf(withPieces); segment < highest; segment++ {
 		if !found[segment] {
 			missing = append(missing, segment)
 		}
