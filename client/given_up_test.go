@@ -138,6 +138,63 @@ func TestARestartedProgramPaysOnAfterBytesWithoutAPositionAreGivenUpAgain(t *tes
 	})
 }
 
+// nextOfAnother returns the next call of another process that has given the same bytes up. A second client would not do, since those of
+// one process know each other's numbers.
+func (q *quitter) nextOfAnother(givenUp *wire.Submission) *wire.Submission {
+	body := bodyOf(q, q.foreign(time.Minute))
+	leg := &body.Legs[0]
+	leg.Lane, leg.Number = wire.OwnLane(givenUp.Header.ID()), 1
+	leg.Signature = q.key.Sign(wire.InLane(body.Header.ID(), leg.Lane, leg.Number))
+	return body
+}
+
+func TestTwoProcessesThatGaveUpTheSameBytesDoNotOvertakeEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		earlier := q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
+		q.gateway.set(q.saves)
+		for range 20 {
+			q.sendBuilt(q.client, q.sign("plain", client.Draft{}))
+		}
+		q.open.Wait()
+		require.Len(t, q.saved, 20)
+		require.False(t, q.places(earlier))
+		require.True(t, q.places(q.nextOfAnother(earlier)))
+	})
+}
+
+// It must go to a higher number, in the lane that both need.
+func TestAProcessThatAlsoGaveUpItsNextCallOvertakesNoOtherThatGaveUpTheSameBytes(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		earlier := q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
+		q.giveUp(q.sign("plain", client.Draft{}))
+		q.gateway.set(q.saves)
+		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		if !q.places(q.nextOfAnother(earlier)) {
+			broken = errors.New("the other process's new call was overtaken")
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
+// A line has one lane, so it forgets the first call when it turns to that of the bytes.
+func TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterAKeysCallThatFollowsParsedBytes(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuitter(t)
+		earlier := q.giveUp(parsed(t, q.sign("salted and stored", client.Draft{}).Bytes()))
+		q.gateway.set(q.saves)
+		mustCommit(t, q.client, q.foreign(time.Minute))
+		mustCommit(t, q.client, q.sign("plain", client.Draft{}))
+		if q.places(earlier) {
+			broken = errors.New("a gateway that had kept it has run it after the key's call")
+		}
+	})
+	knownbug.Shows(t, broken)
+}
+
 // No signed byte orders the two, so the second can only be passed or refused.
 func TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterAnotherWithoutOne(t *testing.T) {
 	var broken error

@@ -298,7 +298,7 @@ func (d *dispatcher) endCall(r *request, err error, now time.Duration) error {
 		}
 		if d.book.Abandon(c); unprotected {
 			err = markUnordered(err)
-			d.book.StandIn(c, order.StandInAt(c.ID, c.Expiry, surelyPast(d.network)))
+			d.book.StandIn(c, order.StandInAt(c.ID))
 		}
 	}
 	d.wakeHeads(c, now)

@@ -639,6 +639,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. They are
 - [After an upgrade, a waiting call overwrote its sender's later one](stale-claims.md)
 - [A stale plan retired storage nodes that had come back](stale-plan-retires-survivors.md)
 - [A call that a timer wakes runs at an old time](stale-time.md)
+- [Two processes that gave up the same bytes overtook each other's new calls (partly open)](stand-in-shares-a-lane.md)
 - [`start` leaves out a node with a new key](start-misses-a-new-key.md)
 - [`start` did not run a new executor](start-skips-a-new-executor.md)
 - [`start` stopped all its nodes for one of them](start-stops-all-nodes.md)

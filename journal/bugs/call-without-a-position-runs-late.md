@@ -7,7 +7,7 @@
 **Fix.** Since version 7, a leg without a position stands below every number of a lane that its id gives (`wire.OwnLane`). It leaves no mark, so such legs still never overtake each other. When one is given up, both clients
 enter a stand-in for it in that lane, and the existing rule does the rest: a key or a device signs its next call there, and a wallet is asked once more. No format changes, and nobody is locked out.
 
-The stand-in's number rises with the clock. With a fixed one, a restarted program that gave the same bytes up again would go on below its earlier run's calls, and see them abort.
+The stand-in's number first rose with the clock, which [let two processes overtake each other](stand-in-shares-a-lane.md).
 
 | option | why it lost |
 |---|---|
@@ -21,6 +21,8 @@ The stand-in's number rises with the clock. With a fixed one, a restarted progra
 - *The later call cannot get a position either,* or came as bytes in another lane. Nothing that either signer has signed then orders the two, so a chain that takes the second must take the first. The client can only send the second or refuse it until
   the first has expired, and an honest decline looks just like a liar's. To refuse is the lock-out, so it is sent.
 - *Several are given up at once,* or one beside open calls with a position. A call has one lane, and can keep out only what is in that. This takes `Submit` calls that overlap, since `Send` lets one such call out at a time.
+- *Parsed bytes in another lane come next,* as a test of the clients found. The line turns to their lane and forgets the stand-in, so a key's call after them does not keep the first out. A fix would keep the stand-in
+  outside the line until that is free again, and was not tried. `TestACallWithoutAPositionThatIsGivenUpDoesNotRunAfterAKeysCallThatFollowsParsedBytes` is expected to fail.
 - *The chain is still under version 6.*
 
 So the error still says that the call may run late.

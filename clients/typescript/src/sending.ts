@@ -267,8 +267,7 @@ export class Sending {
       if (this.#placing.isSole) owner.copy = undefined;
       owner.check = this.#lateCheck ?? this.#lookup();
       sender.book.abandon(call);
-      if (this.#isUnprotected)
-        sender.book.standIn(call, standInAt(call.id, call.life.expiry, surelyPast(sender.network)), {});
+      if (this.#isUnprotected) sender.book.standIn(call, standInAt(call.id), {});
       if (!owner.check) sender.book.prove(call, false); // it was heard of, but never given a place
     }
     owner.turn = undefined;

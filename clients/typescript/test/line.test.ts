@@ -60,7 +60,7 @@ function sender(t: TestContext, ...gateways: Gateway[]) {
     if (saved.has(id) || overtaken.has(id)) return saved.has(id);
     legs.forEach(({ signer, lane = 0n, number = 0 }, i) => {
       const key = `${header.legs[i]?.chain} ${signer} ${lane}`;
-      const ownLane = `${header.legs[i]?.chain} ${signer} ${standInAt(id, 0, 0).lane}`;
+      const ownLane = `${header.legs[i]?.chain} ${signer} ${standInAt(id).lane}`;
       if ((marks.get(key) ?? 0) > number % 2 ** 31 || (!lane && marks.has(ownLane))) overtaken.add(id);
       else marks.set(key, number % 2 ** 31);
     });

@@ -79,13 +79,15 @@ func (l *Leg[C, Q]) step() Step {
 	passed := l.Way != Fixed && l.At.Lane != 0 && (l.Passed || l.At.Rank() < l.floor || (inLane && l.At.Rank() < line.top))
 	signs := (l.Way == Key || l.Way == Device) && (line.top < lastRank || !line.hasLane())
 	pursues := l.Before() != nil || line.claimed+line.groups[pursued].count+line.groups[awaited].count+line.groups[bare].count > 0
+	// A key signs for a shared lane only in its turn, since the call before it may free the line.
+	defers := l.Way == Key && pursues && line.hasLane() && isShared(line.lane)
 
 	switch {
 	case l.stranded:
 		return Refuse
 	case l.Way == Key && !followsLoose && line.stored > 0:
 		return Prove
-	case signs && (!followsLoose || passed || (l.Way == Key && inLane && !keepsOut(pursued))):
+	case signs && (passed || (!defers && (!followsLoose || (l.Way == Key && inLane && !keepsOut(pursued))))):
 		return Sign
 	case passed || (!followsLoose && !pursues):
 		return Refuse
@@ -183,12 +185,14 @@ func (p Position) numberIn(lane uint64) uint32 {
 }
 
 // lowest returns the lowest position at which a call can leave just after the queued leg before it, without waiting for a proof.
-// It is zero if any position can.
+// It is zero if any position can. In a shared lane the call waits instead.
 func (l *Line[C, Q]) lowest(before *Leg[C, Q], life Life) (at Position) {
 	if l.hasLane() {
 		at = Position{l.lane, l.top}
 		for _, g := range [...]group{pursued, loose, looseAwaited} {
-			at = l.groups[g].passedBy(at, life)
+			if g != pursued || !isShared(l.lane) {
+				at = l.groups[g].passedBy(at, life)
+			}
 		}
 	}
 	if before == nil || !before.call.state.Unsent() || before.Way == Unordered || before.At.Lane == 0 {
@@ -200,7 +204,7 @@ func (l *Line[C, Q]) lowest(before *Leg[C, Q], life Life) (at Position) {
 		}
 		at = Position{Lane: before.At.Lane}
 	}
-	if before.call.Awaited {
+	if before.call.Awaited || isShared(at.Lane) {
 		return at.Raised(before.At.Rank())
 	}
 	return (&tally{1, before.At.Rank(), before.call.Expiry}).passedBy(at, life)

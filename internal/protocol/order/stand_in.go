@@ -8,12 +8,12 @@ import "harborline.example/harborline/internal/protocol/wire"
 // It binds only those that can get a position there. Two calls without a position have no order in any signed byte, so to refuse the
 // second would lock out a signer that has no other way to sign.
 
-// StandInAt returns the position of a stand-in. Any number would do. It rises with the time, so that a later process which gives the
-// same call up does not go on below the calls that this one has sent.
-func StandInAt(id wire.ID, expiry, now wire.Time) Position {
-	const atExpiry = lastRank / 2
-	return Position{wire.OwnLane(id), uint32(min(max(atExpiry+(int64(now)-int64(expiry))/1000, 1), atExpiry))}
-}
+// StandInAt returns the position of a stand-in.
+func StandInAt(id wire.ID) Position { return Position{Lane: wire.OwnLane(id)} }
+
+// isShared reports whether a lane is some call's own. Each process that gives that call up goes there, and equal numbers do not overtake
+// each other. So the number rises only for a loose call, and a call waits for the proof of the one before it.
+func isShared(lane uint64) bool { return lane>>55 == 1 }
 
 // StandIn follows Abandon, for a call that is Unprotected. It does nothing in a line that has a lane already, since one position
 // cannot follow two.

@@ -42,15 +42,16 @@ export interface Life {
   readonly keptUntil: number;
 }
 
-/**
- * The position of a stand-in: in the lane that an id gives, which a chain looks at for a leg without one. Any number would do. It rises
- * with the time, so that a later process which gives the same call up does not go on below the calls that this one has sent.
- */
-export function standInAt(id: string, expiry: number, now: number): Position {
-  const atExpiry = Math.floor(lastRank / 2);
-  const number = Math.min(Math.max(atExpiry + Math.trunc((now - expiry) / 1000), 1), atExpiry);
-  return { lane: (1n << 55n) | (BigInt(`0x${id.slice(0, 16)}`) >> 9n), number };
+/** The position of a stand-in: in the lane that an id gives, which a chain looks at for a leg without one. */
+export function standInAt(id: string): Position {
+  return { lane: (1n << 55n) | (BigInt(`0x${id.slice(0, 16)}`) >> 9n), number: 0 };
 }
+
+/**
+ * Reports whether a lane is such a one. Each process that gives its call up goes there, and equal numbers do not overtake each other.
+ * So the number rises only for a loose call, and a call waits for the proof of the one before it.
+ */
+export const isShared = (lane: bigint): boolean => lane >> 55n === 1n;
 
 /** Sums up some calls of one lane. Its bounds may be too high after a call has been taken out. */
 export class Tally {

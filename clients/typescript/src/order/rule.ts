@@ -2,7 +2,17 @@
 
 import type { Call, Leg } from "./call.js";
 import type { Line } from "./line.js";
-import { lastRank, type Life, noPosition, numberIn, type Position, raised, rankOf, Tally } from "./position.js";
+import {
+  isShared,
+  lastRank,
+  type Life,
+  noPosition,
+  numberIn,
+  type Position,
+  raised,
+  rankOf,
+  Tally,
+} from "./position.js";
 
 /** What a client must do with a call. Where its legs differ, the later step in this list holds. */
 export const steps = [
@@ -34,10 +44,13 @@ export function stepOf<C, Q>(leg: Leg<C, Q>, line: Line<C, Q>): Step {
   const signs = (way === "key" || way === "device") && (line.top < lastRank || !line.hasLane);
   // A call that is still pursued may be a loose one that is sent again.
   const pursues = leg.before !== undefined || line.claimed + pursued.count + awaited.count + bare.count > 0;
+  // A key signs for a shared lane only in its turn, since the call before it may free the line.
+  const defers = way === "key" && pursues && line.hasLane && isShared(line.lane);
+  const mustMove = !followsLoose || (way === "key" && inLane && !keepsOut(pursued));
 
   if (leg.isStranded) return "refuse";
   if (way === "key" && !followsLoose && line.stored > 0) return "prove";
-  if (signs && (!followsLoose || isPassed || (way === "key" && inLane && !keepsOut(pursued)))) return "sign";
+  if (signs && (isPassed || (mustMove && !defers))) return "sign";
   if (isPassed || (!followsLoose && !pursues)) return "refuse";
   if (followsLoose && followsPursued) return inTurn;
   return line.claimed > 0 ? "prove" : "wait";
@@ -70,14 +83,15 @@ export function lowest<C, Q>(line: Line<C, Q>, before: Leg<C, Q> | undefined, li
   let at = noPosition;
   if (line.hasLane) {
     at = { lane: line.lane, number: line.top };
-    for (const tally of [line.pursued, line.loose, line.looseAwaited]) at = tally.pass(at, life);
+    if (!isShared(line.lane)) at = line.pursued.pass(at, life); // there the call waits instead
+    for (const tally of [line.loose, line.looseAwaited]) at = tally.pass(at, life);
   }
   if (!before?.call.isUnsent || before.way === "unordered" || !before.at.lane) return at;
   if (before.at.lane !== at.lane) {
     if (line.hasLoose) return at;
     at = { lane: before.at.lane, number: 0 };
   }
-  if (before.call.isAwaited) return raised(at, rankOf(before.at));
+  if (before.call.isAwaited || isShared(at.lane)) return raised(at, rankOf(before.at));
   return new Tally().add(before.at, before.call.life.expiry).pass(at, life);
 }
 
