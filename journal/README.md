@@ -37,6 +37,7 @@ The [manual](../README.md#the-manual) describes the present. Each bug that was f
 - [Ten times the peak, in turn with 0.5.0](against-the-release-on-a-fleet.md)
 - [The peak for minutes, on the production page's layout](peak-for-minutes.md)
 - [Where the time goes](where-the-time-goes.md), at the peak
+- [What the later fixes of 0.7.0 cost at the peak](cost-of-the-fixes-at-peak.md)
 - [Lean trains, and a vote for each beat's batches](lean-trains.md)
 - [One mode for each view, one vote for a whole train, and paired trains](modes-and-paired-trains.md)
 - [What packs cost the peak](packs-at-the-peak.md), and shorter beats once more

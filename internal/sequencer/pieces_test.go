@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"harborline.example/harborline/internal/core/node"
 	"harborline.example/harborline/internal/protocol/wire"
 	"harborline.example/harborline/internal/sequencer"
+	"harborline.example/harborline/internal/testing/knownbug"
 	"harborline.example/harborline/internal/testing/sim"
 )
 
@@ -221,6 +223,16 @@ func TestARestoreNamesAClosedSegmentOfWhichOnlyPiecesAreLeft(t *testing.T) { req
 
 // requireNamed deletes those files of the last closed segment whose names begin so.
 func requireNamed(t *testing.T, gone string) {
+	named, lost := namedAfter(t, func(files map[string][]byte, name string) {
+		if strings.HasPrefix(name, gone) {
+			delete(files, name)
+		}
+	})
+	require.Equal(t, []string{lost}, named)
+}
+
+// namedAfter spoils each file of the last closed segment, and restores. It returns the segments that are named, and that one.
+func namedAfter(t *testing.T, spoil func(files map[string][]byte, name string)) (named []string, spoilt string) {
 	c, victim, archive := keeping(t, 100<<10, 32)
 	openHasPieces := func() bool {
 		sealed := len(filesIn(archive, "slots/0"))
@@ -229,13 +241,27 @@ func requireNamed(t *testing.T, gone string) {
 	c.await(time.Minute, "two closed segments, and a piece of the next", openHasPieces)
 	kill(c.sequencers...)
 	lost := fmt.Sprintf("/%010d", len(filesIn(archive, "slots/0")))
-	maps.DeleteFunc(archive.Files, func(name string, _ []byte) bool {
-		return strings.HasPrefix(name, gone) && strings.Contains(name, lost)
-	})
+	for name := range archive.Files {
+		if strings.Contains(name, lost) {
+			spoil(archive.Files, name)
+		}
+	}
 	victim.Wipe()
-	var named []string
 	cfg := node.Config{Self: victim.ID, Network: c.Network.Clone(), FS: victim.Disk.FS, Dir: sim.Dir, Archiving: victim.Archiving}
 	_, err := sequencer.ExtendNoting(cfg, func(segment string) { named = append(named, segment) })
 	require.NoError(t, err)
-	require.Equal(t, []string{lost[1:]}, named)
+	return named, lost[1:]
+}
+
+func TestARestoreNamesAClosedSegmentThatIsCutShort(t *testing.T) {
+	named, _ := namedAfter(t, func(files map[string][]byte, name string) {
+		if strings.HasPrefix(name, "slots/") {
+			files[name] = files[name][:len(files[name])/2]
+		}
+	})
+	var broken error
+	if len(named) == 0 {
+		broken = errors.New("the restore names no segment")
+	}
+	knownbug.Shows(t, broken)
 }

@@ -1,6 +1,6 @@
 # Two processes that gave up the same bytes overtook each other's new calls (partly open)
 
-**Found by** a test of the clients. Two processes of one key gave up the same bytes without a position while the gateways paused. Then 3 to 18 of their 600 new payments aborted as `overtaken` (the tester's figures).
+**Found by** a test of the clients. Two processes of one key gave up the same bytes without a position while the gateways paused. Then 3 to 18 of their 600 new payments aborted as `overtaken` (that test's figures).
 
 **Cause.** [The stand-in](call-without-a-position-runs-late.md) sends both to the lane that the id gives. Each began at a number from its clock, and counted up until its first commit.
 
